@@ -158,8 +158,11 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [a-network.md](a-network.md): the gateway as a client, names by stand-in addresses, and resets on its loss.
 - [views.md](views.md): looking into running jobs, and several users.
 - [round-trips-to-folders.md](round-trips-to-folders.md): what a script pays in a live folder, and why `tar x` stays slow.
+- [one-file-two-roads.md](one-file-two-roads.md): a stream that is also a file of the job's folder, and descriptors that are shared with the host.
+- [carried-files.md](carried-files.md): how an archive carries the files that only a job has.
 
 ## Knowing that it works
+- [failed-write-backs.md](failed-write-backs.md): when bytes count as on a disk, given that Linux reports a failure only once.
 - [bugs/](bugs/README.md): each bug that has been found since a93e484, with its cause, its fix and its test.
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.

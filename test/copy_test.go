@@ -43,6 +43,20 @@ func TestCopiesAtTheEdges(t *testing.T) {
 	}
 }
 
+func TestACopyOfALinkReplacesNoStreamOfTheHosts(t *testing.T) {
+	t.Parallel()
+	chip, here := up(t, 3), t.TempDir()
+	onHost(t, here, "mkfifo fifo; ln -s /proc/self/fd/1 stdout")
+	submit(t, chip, "--name", "j", "sleep", "1000")
+	run(t, on(t, chip, "exec", "ln", "-s", "anywhere", "/tmp/link"))
+	for _, stream := range []string{"fifo", "stdout"} {
+		if out, err := on(t, chip, "cp", "j:/tmp/link", here+"/"+stream).CombinedOutput(); err == nil || !strings.Contains(string(out), "no regular file") {
+			t.Errorf("a link was copied to %s: %v, %q", stream, err, out)
+		}
+	}
+	expect(t, "the streams", onHost(t, here, "stat -c %F fifo; readlink stdout"), "fifo\n/proc/self/fd/1\n")
+}
+
 func TestAnInterruptedCopyLeavesNoDraft(t *testing.T) {
 	t.Parallel()
 	chip, here := up(t, 3), t.TempDir()

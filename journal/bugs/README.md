@@ -14,5 +14,9 @@ One file for each: how it showed, who found it, the cause, the fix, the test tha
 | i, j | the tools; the tests |
 | x | seen at that commit, with no reproducer |
 | n | found since, many of them in the fixes of the others |
+| o, q, r, s, t | found at 0b1bbdee: the chip's own files; the commit; a record of clients; live folders; the operator's tools |
+| u, v, w, y, z | the same: the kernel and the core; clients; many hosts; real work; what the code assumes of the outside |
+| K | admitted by the documents, the journal or the tests at 0b1bbdee |
+| two letters | found after those, or in their fixes |
 
 [docs/performance.md](../d59d5dab/performance.md#what-the-fixes-cost) sums up the costs.

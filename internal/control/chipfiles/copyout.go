@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -36,10 +37,17 @@ func (p *Proxy) CopyOut(from, to string) error {
 	if err != nil {
 		return err
 	}
-	if info, err := os.Stat(to); err == nil && files[0].is(abi.S_IFREG) {
-		if isStream(info) {
-			return p.copyToStream(files[0], to)
+	switch info, err := os.Stat(to); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case !files[0].is(abi.S_IFREG):
+		if !info.IsDir() && isStream(info) {
+			return fmt.Errorf("%s is no regular file, so it cannot be written to %s", from, to)
 		}
+	case isStream(info):
+		return p.copyToStream(files[0], to)
+	default:
 		if to, err = filepath.EvalSymlinks(to); err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-# k44: a backup brought revoked keys back
+# K44: a backup brought revoked keys back
 
 **How it showed.** A key that was revoked after a backup opened the restored chip.
 

@@ -1,4 +1,4 @@
-# k10: a later change hides a stale read (open in part)
+# K10: a later change hides a stale read (open in part)
 
 **How it showed.** A carried job had read a file that the host had changed before. The host changed it again before `attach`, which then named nothing.
 
@@ -8,6 +8,6 @@
 
 **Fix.** Only in part. A file that was made or replaced in the absence, as most editors do it, is now known by its birth time. Two writes in place leave no trace of the first, and nobody watches the folder meanwhile. Tried on paper and rejected: the mtime, which another carried job's changes set to a time in the same span; and calling every later change a conflict, which would fail each job whose source was edited after its end.
 
-**Test.** `TestWhatACarriedJobUsedIsFoundUnderTheHostsNames`, and test/open/k10-a-later-write-hides-a-stale-read for the rest.
+**Test.** `TestWhatACarriedJobUsedIsFoundUnderTheHostsNames`, and test/open/K10-a-later-write-hides-a-stale-read for the rest.
 
 **Cost.** None.
