@@ -118,16 +118,3 @@ func (a account) environment(env []string) []string {
 }
 
 func isHome(pair string) bool { return strings.HasPrefix(pair, "HOME=") }
-
-// enterAsUser is enter. A visitor that names a user has that user's HOME, unless somebody has asked for another.
-func (s *state) enterAsUser(n *node.Node, start *message.Start) (*job, error) {
-	namesUser, namesHome := start.User != "", slices.ContainsFunc(start.Env, isHome)
-	outer, err := s.enter(n, start)
-	if err != nil {
-		return nil, err
-	}
-	if start.DefaultHome = !namesHome && s.find(start.In).start.DefaultHome; start.DefaultHome && namesUser {
-		start.Env, start.DefaultHome = slices.DeleteFunc(start.Env, isHome), false
-	}
-	return outer, nil
-}

@@ -248,7 +248,7 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 	var outer *job
 	if start.In != 0 || start.Copies {
 		var err error
-		if outer, err = s.enterAsUser(n, &start); err != nil {
+		if outer, err = s.enter(n, &start); err != nil {
 			refuse(n, from, "%v", err)
 			return
 		}

@@ -37,10 +37,14 @@ func (s *state) enter(n *node.Node, start *message.Start) (*job, error) {
 	case outer.start.Emulated != nil:
 		return nil, fmt.Errorf("job %d has only its host's files: use them there", outer.id)
 	}
+	// A visitor that names a user has that user's HOME, unless somebody has asked for another.
+	defaultHome := outer.start.DefaultHome && !slices.ContainsFunc(start.Env, isHome)
+	usersHome := defaultHome && start.User != ""
+	start.DefaultHome = defaultHome && !usersHome
 	start.User, start.Cwd, start.Image = cmp.Or(start.User, outer.start.User), cmp.Or(start.Cwd, outer.start.Cwd), outer.start.Image
 	inherited := slices.DeleteFunc(slices.Clone(outer.start.Env), func(pair string) bool {
 		key, _, _ := strings.Cut(pair, "=")
-		return slices.ContainsFunc(start.Env, func(own string) bool { return strings.HasPrefix(own, key+"=") })
+		return usersHome && isHome(pair) || slices.ContainsFunc(start.Env, func(own string) bool { return strings.HasPrefix(own, key+"=") })
 	})
 	start.Env, start.Dir = append(inherited, start.Env...), outer.start.Dir
 	start.Mounts, start.SaveImage, start.ClaimsPath, start.Unkept = nil, "", false, false

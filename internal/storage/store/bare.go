@@ -23,18 +23,6 @@ func (d *Draft) NameMachine() error {
 	)
 }
 
-// WithMachineNames keeps the tree that NameMachine makes of another, and returns its name.
-func (s Store) WithMachineNames(base image.Hash) (image.Hash, error) {
-	tree, err := s.readTree(base)
-	if err != nil {
-		return image.Hash{}, err
-	}
-	return s.Compose(func(d *Draft) error {
-		d.Builder = image.BuilderOf(tree, image.Root)
-		return d.NameMachine()
-	})
-}
-
 const (
 	bareUsers = "root:x:0:0:root:/root:/bin/sh\n" +
 		"daemon:x:1:1:daemon:/usr/sbin:/usr/sbin/nologin\n" +

@@ -86,9 +86,7 @@ func (s Store) Resolve(nameOrDir string) (image.Hash, error) {
 	}
 	if errors.Is(err, ErrNoImage) {
 		if info, statErr := os.Stat(nameOrDir); statErr == nil && info.IsDir() {
-			if h, err = s.TakeInImage(nameOrDir); err == nil {
-				return s.WithMachineNames(h)
-			}
+			return s.TakeInImage(nameOrDir, (*Draft).NameMachine)
 		}
 	}
 	return h, err

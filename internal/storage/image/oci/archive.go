@@ -53,10 +53,7 @@ func importFolder(ctx context.Context, s store.Store, dir string) (h image.Hash,
 	case c != nil:
 		return c.keep(ctx, s)
 	}
-	if h, err = s.ImportImage(dir + "/" + inner); err != nil {
-		return h, err
-	}
-	return s.WithMachineNames(h)
+	return s.ImportImage(dir+"/"+inner, (*store.Draft).NameMachine)
 }
 
 func importArchive(ctx context.Context, d *store.Draft, r io.Reader) error {
