@@ -1,6 +1,7 @@
 package test
 
 import (
+	"os"
 	"strings"
 	"testing"
 )
@@ -39,4 +40,19 @@ func TestFarTimesPassUnchanged(t *testing.T) {
 		cd p; stat -c %.2Y hosts copy d; stat -c '%X %Y' early; find written -newer hosts`).ends(0)
 	const early = "30000000000 -20000000000\n"
 	expect(t, "the times", said, "10000000000.25\n10000000000\n"+early+"10000000000.25\n10000000000.25\n40000000000.00\n"+early)
+}
+
+// As on Linux, a mode binds only those who open the file afterwards.
+func TestAnOpenFileIsUsedWhateverItsModeBecomes(t *testing.T) {
+	t.Parallel()
+	dir := folderWith(t, "printf aaa >a")
+	host := must(os.OpenFile(dir+"/a", os.O_RDWR, 0))(t)
+	defer host.Close()
+	job := newCaller(t, boundByModes(t, runInImage(t, "--dir", dir, compile(t, crossCompiler, "testdata/caller.c"))))
+	expect(t, "a write after chmod", job.ask("open 0 a b;map 0 0;fchmod 0 0;pwrite 0 1 1 0;fsync 0"), "ok;ok;ok;ok;ok;")
+	must(host.WriteAt([]byte{2, 2, 2}, 1))(t)
+	got, _, _ := strings.Cut(job.ask("load 0 1;read 0"), " #")
+	expect(t, "what is read after the host's write", got, "02;[4: 01*1 02*3")
+	expect(t, "the end", job.end(), "")
+	expect(t, "the mode", onHost(t, dir, "stat -c %a a"), "0\n")
 }

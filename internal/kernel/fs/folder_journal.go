@@ -224,6 +224,7 @@ func (g *gateway) presumeAll(c *change) {
 // presume fills in what the chip has seen of a file, whose last change was previous.
 func (g *gateway) presume(target *foldermsg.Target, file *hostFile, previous changeRef) {
 	target.Seen, target.Content, target.Follows = file.seen, file.content, g.unanswered(previous)
+	target.Written = file.flushes > 0
 	if target.Follows {
 		target.Content = image.Hash{}
 	}

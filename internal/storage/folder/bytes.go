@@ -161,14 +161,16 @@ func (a *attempt) destroysStores(f file) (bool, error) {
 	return !same, err
 }
 
-// mergeWrite chooses the parts of a Write, unless the chip's view of the file cannot be read.
+// mergeWrite chooses the parts of a Write, unless the file or the chip's view of it cannot be read.
 func (a *attempt) mergeWrite(f file) (clash bool, _ error) {
 	base := make([]byte, len(a.Data))
 	if a.view.read(a.config.Contents, base, a.Offset) != nil {
 		return false, nil
 	}
 	host, err := readAt(f, a.Offset, len(a.Data))
-	if err != nil {
+	if err == unix.EACCES {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	// A page in which the host has changed nothing can be written whole, unless the host may be writing just now.

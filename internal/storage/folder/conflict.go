@@ -36,8 +36,9 @@ func (s *server) hasUnseenBytes(t foldermsg.Target, f file) (bool, error) {
 		return false, nil
 	}
 	if comparable && f.size() == t.Seen.Version.Size {
-		content, err := f.sum()
-		return content != t.Content, err
+		if content, err := f.sum(); err != unix.EACCES { // or else its mode has changed since it was fetched
+			return content != t.Content, err
+		}
 	}
 	return !s.isUnwritten(t, f.status), nil
 }

@@ -84,7 +84,8 @@ func (c fileCopy) mayDiffer() bool { return c.doubtful || c.outdated }
 func (a *attempt) noteWritten(before, now status, known bool) {
 	on := a.systems.of(now)
 	undated := on.local && !on.keepsTimes // so a later mapping can change it with no sign
-	doubtful := a.shared || undated || a.copies[now.id].mayDiffer()
+	old := a.copies[now.id]
+	doubtful := a.shared || undated && a.view != nil || old.version == before.version && old.mayDiffer()
 	if known {
 		a.copies[now.id] = fileCopy{version: now.version, doubtful: doubtful, shared: a.shared}
 	} else {
@@ -170,6 +171,63 @@ func (s *server) reread(p place) error {
 	return nil
 }
 
+// adoptCopies comes before a Hold. The chip may have a file's bytes from an earlier server, or from that of another folder, whose
+// doubts this one does not know. So it doubts them itself.
+func (s *server) adoptCopies(ctx context.Context, open []foldermsg.Target) error {
+	var looks []look
+	for _, t := range open {
+		if t.Follows || t.Content == (image.Hash{}) && !t.Written || s.copies[t.Seen.ID].version == t.Seen.Version {
+			continue
+		}
+		f, name, err := s.find(t)
+		if err != nil {
+			continue
+		}
+		if d := s.dirs[name.dir]; d != nil && f.isRegular() && f.version == t.Seen.Version && s.copies[f.id].version != f.version {
+			written := hasOtherWriter(f)
+			if written {
+				s.watcher.noteWriter(name)
+			}
+			if written || t.Content != (image.Hash{}) {
+				s.copies[f.id] = fileCopy{version: f.version, content: t.Content, doubtful: true}
+				s.noteUse(name)
+				looks = append(looks, look{d, scope{names: []string{name.name}, rereadUpTo: anySize}})
+			}
+		}
+		f.close()
+	}
+	if looks == nil {
+		return nil
+	}
+	return s.report(ctx, looks)
+}
+
+// anyDoubt has a doubtful file of any size read again. Unlike anySize, it has no lost copy restored.
+const anyDoubt = anySize - 1
+
+// rereadAfterEvent is the size up to which a file is read again after an event, which may be the end of a mapping.
+// The server's own writes cause events too, and must not each cost a large file's size.
+func (s *server) rereadAfterEvent(d *directory, name string) int64 {
+	if s.copies[d.told[name].id].content != (image.Hash{}) {
+		return anyDoubt
+	}
+	return rereadMaxSize
+}
+
+// largeDoubts returns a look at the doubtful files that a program has open, and that are too large to be read at every poll.
+func (s *server) largeDoubts() (looks []look) {
+	for _, e := range s.watcher.openFiles(mostOpens) {
+		d := s.inUse[e.dir]
+		if d == nil {
+			continue
+		}
+		if c := s.copies[d.told[e.name].id]; c.doubtful && c.version.Size > rereadMaxSize && (c.shared || c.content != (image.Hash{})) {
+			looks = append(looks, look{d, scope{names: []string{e.name}, rereadUpTo: anyDoubt}})
+		}
+	}
+	return looks
+}
+
 // restoreCopy gives the Contents a file's bytes again if they have lost them, since the chip goes on naming them.
 func (s *server) restoreCopy(p place) {
 	c := s.copies[p.found.id]
@@ -188,6 +246,7 @@ type reading struct {
 	gaps              []byte // see findGaps
 	name              event  // or zero
 	doubtful, written bool   // see judge
+	isOpen            bool   // in a guest
 	reused            bool   // from an earlier reading
 	secured           bool   // already, under the present hold
 	err               error
@@ -227,6 +286,9 @@ func (r *reading) copy(ctx context.Context, put func(*os.File) (image.Entry, err
 		return unix.EFBIG
 	}
 	open, err := r.reopen(unix.O_RDONLY)
+	if err == unix.EACCES && r.isOpen {
+		open, err = r.openAsOwner()
+	}
 	if err != nil {
 		return err
 	}
@@ -235,6 +297,18 @@ func (r *reading) copy(ctx context.Context, put func(*os.File) (image.Entry, err
 	r.doubtful, r.written = judge(open, r.status, on)
 	r.entry, err = put(open)
 	return err
+}
+
+// openAsOwner is for a file whose mode has changed since a guest opened it. That moves its ctime.
+func (r *reading) openAsOwner() (*os.File, error) {
+	open, err := reopenAsOwner(r.file, unix.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	if now, err := statAt(r.fd, ""); err == nil {
+		r.version = now.version
+	}
+	return open, nil
 }
 
 // secure makes the copies safe, and only then remembers them.

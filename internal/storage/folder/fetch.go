@@ -43,7 +43,7 @@ func (s *server) beginFetch(q foldermsg.Fetch) *reading {
 		err = unix.ESTALE
 	}
 	r := s.begin(f)
-	r.name, r.err = name, err
+	r.name, r.err, r.isOpen = name, err, s.handles.open[q.File.Handle] != nil
 	s.noteUse(name)
 	return r
 }

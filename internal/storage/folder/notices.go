@@ -131,10 +131,10 @@ func (s *server) eventLooks() []look {
 		case d == nil:
 		case e.name == "":
 			looks = append(looks, look{dir: d})
-		case last >= silent && looks[last].dir == d && looks[last].names != nil:
+		case last >= silent && looks[last].dir == d && looks[last].names != nil && looks[last].rereadUpTo == s.rereadAfterEvent(d, e.name):
 			looks[last].names = append(looks[last].names, e.name)
 		default:
-			looks = append(looks, look{d, scope{names: []string{e.name}, rereadUpTo: rereadMaxSize}}) // it may be the end of a mapping
+			looks = append(looks, look{d, scope{names: []string{e.name}, rereadUpTo: s.rereadAfterEvent(d, e.name)}})
 		}
 	}
 	if overflowed { // the others are listed again before any job uses them

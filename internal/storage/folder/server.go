@@ -403,13 +403,19 @@ func (s *server) serve(ctx context.Context, request any) error {
 	case foldermsg.Lock:
 		return s.lock(ctx, m)
 	case foldermsg.Hold:
+		err := s.adoptCopies(ctx, m.Open)
 		s.hold(m)
-		return nil
+		return err
 	case foldermsg.Probe:
 		return s.probe(ctx, m)
 	case foldermsg.Locate:
 		return s.trace(ctx, m)
 	case foldermsg.Check:
+		if looks := s.largeDoubts(); looks != nil {
+			if err := s.report(ctx, looks); err != nil {
+				return err
+			}
+		}
 		return s.check(ctx, m)
 	case foldermsg.Change:
 		err := s.change(ctx, m)
@@ -450,7 +456,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 func (s *server) becomeIdle() error {
 	s.idle, s.recent, s.listed, s.fetches = true, nil, nil, 0
 	clear(s.inUse)
-	clear(s.views)
+	s.dropViews()
 	clear(s.unlinked)
 	s.forgetOldCopies()
 	s.handles.close()

@@ -136,18 +136,60 @@ func TestASharedFileKeepsItsViewAmongManyOthers(t *testing.T) {
 
 // On tmpfs, a store to a page that was first read moves no time, even through a new mapping.
 func TestAStoreToAFileThatAJobHasWrittenOnTmpfsIsSeen(t *testing.T) {
-	dir := disktest.Small(t, "1m")
+	dir := disktest.Small(t, "8m")
 	if dir == "" {
 		return
 	}
 	g := newGateway(t, ":")
 	g.dir = dir
 	g.serve().list(".")
-	create := g.creating("a", unix.S_IFREG|0o644)
-	g.succeed(create)
-	left := g.after(writing(foldermsg.Append, following(create), 0, "job")).Seen.Version
-	expect(t, "the version, with no store", g.told("a"), left)
+	var left []foldermsg.Version
+	for n := range mostViews + 1 { // so the first loses its view
+		create := g.creating(strconv.Itoa(n), unix.S_IFREG|0o644)
+		g.succeed(create)
+		left = append(left, g.after(writing(foldermsg.Append, following(create), 0, "job")).Seen.Version)
+	}
+	for _, n := range []int{0, mostViews} {
+		name := strconv.Itoa(n)
+		expect(t, "the version, with no store", g.told(name), left[n])
+		mapped := g.mapFile(name)
+		mapped[0] = mapped[1]
+		expect(t, "the version is the same after a store", g.told(name) == left[n], false)
+	}
+}
+
+func TestAStoreToALargeFileOnTmpfsIsSeenByARunningJob(t *testing.T) {
+	dir := disktest.Small(t, "8m")
+	if dir == "" {
+		return
+	}
+	g := newGateway(t, ":")
+	g.dir = dir
+	g.host("seq 300000 >a")
 	mapped := g.mapFile("a")
 	mapped[0] = mapped[1]
-	expect(t, "the version is the same after a store", g.told("a") == left, false)
+	g.serve().list(".")
+	g.fetched("a")
+	g.news()
+	mapped[0] = 'h'
+	expect(t, "the news", g.news(), "a")
+}
+
+// The next server knows nothing of the last one's doubts, and the store has moved no time.
+func TestAStoreIsSeenThroughALostServer(t *testing.T) {
+	for _, how := range []string{"fetched", "written"} {
+		t.Run(how, func(t *testing.T) {
+			g, mapped := sharing(t)
+			target := g.fetched("a")
+			if how == "written" {
+				target = g.after(writing(foldermsg.Write, target, 2, "j"))
+				target.Written = true
+			}
+			g.share.Close()
+			mapped[0] = 'h'
+			g.serve().list(".")
+			ask[foldermsg.Held](g, foldermsg.Hold{Question: 1, Open: []foldermsg.Target{target}})
+			expect(t, "the version is the same", g.told("a") == target.Seen.Version, false)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
 )
 
 // A job and a program on the host may write different parts of one file, as databases do. A job that stores through a mapping
@@ -92,10 +94,12 @@ func (v *view) add(c foldermsg.Change) {
 
 // storeView makes room by dropping the oldest views, first of those that are not needed.
 func (a *attempt) storeView(id foldermsg.FileID, v *view) {
-	if v == nil || v.cost > mostViewBytes {
+	if v == nil {
 		return
 	}
-	v.last, a.views[id] = a.Number, v
+	if v.last, a.views[id] = a.Number, v; v.cost > mostViewBytes {
+		a.dropView(id)
+	}
 	for {
 		var least *view
 		cost := 0
@@ -107,8 +111,34 @@ func (a *attempt) storeView(id foldermsg.FileID, v *view) {
 		if len(a.views) <= mostViews && cost <= mostViewBytes {
 			return
 		}
-		delete(a.views, id)
+		a.dropView(id)
 	}
+}
+
+// dropView keeps the hash of a view that is needed, with which the file can still be compared.
+func (s *server) dropView(id foldermsg.FileID) {
+	v, c := s.views[id], s.copies[id]
+	delete(s.views, id)
+	if c.doubtful && c.content == (image.Hash{}) && c.version.Size == v.size {
+		all := io.NewSectionReader(viewReader{v, s.config.Contents}, 0, v.size)
+		c.content, _, _ = store.Sum(bufio.NewReaderSize(all, int(min(v.size, 1<<20)))) // or else it is taken to differ
+		s.copies[id] = c
+	}
+}
+
+func (s *server) dropViews() {
+	for id := range s.views {
+		s.dropView(id)
+	}
+}
+
+type viewReader struct {
+	*view
+	from Contents
+}
+
+func (r viewReader) ReadAt(buf []byte, offset int64) (int, error) {
+	return len(buf), r.read(r.from, buf, offset)
 }
 
 // read fills buf with the view's bytes at an offset, and with zeros beyond its end.

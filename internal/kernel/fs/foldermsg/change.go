@@ -33,6 +33,8 @@ type Target struct {
 	Follows bool
 	// Elsewhere says that the file's last change went through another folder, whose server made it.
 	Elsewhere bool
+	// Written says that jobs have changed the file, so the chip may have its bytes and no Content.
+	Written bool
 	// Content, if it is not zero, names the bytes of the version that was seen.
 	Content image.Hash
 }
