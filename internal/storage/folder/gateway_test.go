@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path"
@@ -295,11 +296,13 @@ func (g *gateway) replay(changes []*foldermsg.Change) (problems string) {
 	return g.resend(changes)
 }
 
-// replayWithLedger is replay for a machine that has kept the ledger through its reboot.
-func (g *gateway) replayWithLedger(changes []*foldermsg.Change) (problems string) {
+// replayWithLedger is replay for a machine that has kept the ledger through its reboot. The last sync was through a number:
+// one that the server has made unasked since, as it does in a slow test, is taken not to have happened.
+func (g *gateway) replayWithLedger(synced uint64, changes []*foldermsg.Change) (problems string) {
 	ask[foldermsg.Checked](g, foldermsg.Check{}) // so that it has made one
 	kept := g.TempDir()
 	g.host("cp " + g.ledgers + "/* " + kept + "; sed -i s/" + strings.TrimSpace(self().boot) + "/earlier/g " + kept + "/*.log")
+	g.host(fmt.Sprintf(`sed -i 's/"Synced":[0-9]*/"Synced":%d/' %s/*.log`, synced, kept))
 	g.share.Close()
 	g.ledgers = kept
 	return g.resend(changes)

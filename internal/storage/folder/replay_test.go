@@ -187,7 +187,7 @@ func rebootAmidRandomChanges(t *testing.T, missesSync bool) {
 				}
 			}
 			if missesSync {
-				expect(t, "the problems", g.replayWithLedger(story[m.IntN(synced+1):]), "")
+				expect(t, "the problems", g.replayWithLedger(uint64(synced), story[m.IntN(synced+1):]), "")
 			} else {
 				expect(t, "the problems", g.replay(story[synced:]), "")
 			}
@@ -210,7 +210,7 @@ func TestAReplayBeginsAfterWhatTheLedgerHasSynced(t *testing.T) {
 	m.files["e"] = m.files["d"]
 	remove := &foldermsg.Change{Op: foldermsg.Remove, File: m.target("e"), Mode: create.Mode}
 	g.succeed(rename, remove)
-	expect(t, "the problems", g.replayWithLedger([]*foldermsg.Change{create, rename, remove}), "")
+	expect(t, "the problems", g.replayWithLedger(create.Number, []*foldermsg.Change{create, rename, remove}), "")
 	expect(t, "the files", g.host("ls"), "")
 }
 
