@@ -28,7 +28,7 @@ func TestGivingUpAKernelKeepsTheOtherFiles(t *testing.T) {
 	chip, into := up(t, 9), t.TempDir()
 	withVolume(t, chip, hoard)
 	before := withVolume(t, chip, lookAtHoard)
-	withVolume(t, chip, pinned+`pinned 2 sh -c 'for i in $(seq 100); do echo $i >/tmp/d/lent-$i; done'`)
+	withVolume(t, chip, pinned+`pinned 2 sh -c 'for i in $(seq 100); do echo $i >/tmp/d/lent-$i; done; : >/tmp/d/lent-last'`)
 	begin(t, on(t, chip, "give-up", "--into", into, "--yes")).ends(125, "no kernel is lost")
 	run(t, on(t, chip, "down"))
 	for _, id := range (replica.Layout{Kernels: 9}).Seats(6) {
@@ -39,6 +39,9 @@ func TestGivingUpAKernelKeepsTheOtherFiles(t *testing.T) {
 	if !strings.Contains(report, "lost: /tmp/d/six: it was on kernel 6") {
 		t.Errorf("the report is %q", report)
 	}
+	// d has the time of its last name. A stat of it then would have ended the loan.
+	ofD, rest, _ := strings.Cut(before, "\n")
+	before = strings.TrimRight(ofD, "0123456789") + withVolume(t, chip, "stat -c %Y /tmp/d/lent-last") + rest
 	expect(t, "the files", withVolume(t, chip, lookAtHoard+"; test ! -e d/six; cat d/lent-* | wc -l"), before+"100\n")
 }
 

@@ -50,7 +50,7 @@ func TestNoSyncHidesAFailedWriteBack(t *testing.T) {
 	}
 	device.Mend()
 
-	if writer.Sync() == nil || writer.Sync() == nil || open(d, "dropped").Sync() == nil {
+	if first, second := writer.Sync(), writer.Sync(); first == nil || second == nil || open(d, "dropped").Sync() == nil {
 		t.Error("a sync in the writer's process succeeds")
 	}
 	if diskio.Confirm(open(othersDisk{d}, "dropped"), extent) == nil {
