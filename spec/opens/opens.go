@@ -1,0 +1,165 @@
+// Opens checks that a file of a live folder stays the file of a guest that has opened it (internal/kernel/fs/folder_open.go).
+//
+// The guest opens a name that the chip has cached, or makes it. It may cut the file as it opens it, and then writes and closes it. Its write is flushed later. At any time the
+// host moves the file to where the chip knows no name, and may put another at the old one. No server is lost.
+//
+// Properties:
+//   - Each change reaches the file that the guest has opened, and no other.
+//   - An open that fails has changed nothing, and one that has made its file does not fail.
+package main
+
+import (
+	"flag"
+
+	"rookery/spec/search"
+)
+
+var variants = map[string]string{
+	"late-hold":   "an open returns before the server has answered its Hold",
+	"unchecked":   "the server holds whatever file is at the path",
+	"no-retry":    "an open returns though the server could not hold its file",
+	"early-cut":   "an open cuts its file before the server holds it",
+	"early-close": "the server lets go of a file before its last changes have come",
+	"bare-create": "a file that an open makes is held only by a later Hold",
+}
+
+var variant string
+
+// The files. The guest means the one that the chip has at the name.
+const (
+	none = iota
+	first
+	second
+)
+
+// The stages of the guest.
+const (
+	looking = iota
+	holding
+	open
+	failed
+)
+
+// The messages to the server.
+const (
+	create = iota + 1
+	hold
+	change
+	release
+)
+
+type state struct {
+	stage, cached, opened        uint8
+	made, wrote, flushed, closed bool
+	toServer                     [5]uint8
+	// answer is that of a Hold or a Create: 1 if the file is held, and 2 if it is not.
+	answer uint8
+
+	atPath, held uint8
+	moved        bool
+	changed      [3]bool
+	strayed      bool
+}
+
+func next(x *search.Stepper[state]) {
+	guest(x)
+	server(x)
+	s := &x.From
+	if s.atPath == none && !s.moved && !s.made {
+		x.Try(search.Step{Format: "the host makes the file"}, func(t *state) { t.atPath = first })
+	}
+	if s.atPath == first && !s.moved {
+		x.Try(search.Step{Format: "the host moves it away"}, func(t *state) { t.atPath, t.moved = none, true })
+		x.Try(search.Step{Format: "the host moves it away, and puts another there"}, func(t *state) { t.atPath, t.moved = second, true })
+	}
+	if s.cached != s.atPath {
+		x.Try(search.Step{Format: "the chip hears of the name"}, func(t *state) { t.cached = t.atPath })
+	}
+}
+
+func guest(x *search.Stepper[state]) {
+	s := &x.From
+	try := func(format string, act func(*state)) { x.Try(search.Step{Format: format}, act) }
+	switch {
+	case s.stage == looking && s.cached != none:
+		try("the guest finds the name, and sends a Hold", func(t *state) {
+			t.stage, t.opened = holding, t.cached
+			if search.Push(t.toServer[:], hold); variant == "early-cut" {
+				search.Push(t.toServer[:], change)
+			}
+		})
+	case s.stage == looking && s.moved:
+		try("the open fails", func(t *state) { t.stage = failed })
+	case s.stage == looking && s.atPath == none:
+		try("the guest sends a Create", func(t *state) {
+			t.stage, t.opened, t.made = holding, first, true
+			search.Push(t.toServer[:], create)
+		})
+	case s.stage == holding && s.answer == 2 && variant != "no-retry":
+		try("the open starts again", func(t *state) { t.stage, t.answer, t.cached = looking, 0, t.atPath })
+	case s.stage == holding && (s.answer != 0 || variant == "late-hold"):
+		try("the open returns", func(t *state) { t.stage = open })
+	case s.stage == open && !s.wrote:
+		try("the guest writes", func(t *state) { t.wrote = true })
+	case s.wrote && !s.closed && (s.flushed || variant == "early-close"):
+		try("the server is told of the close", func(t *state) {
+			t.closed = true
+			search.Push(t.toServer[:], release)
+		})
+	}
+	if s.wrote && !s.flushed {
+		try("the write is flushed", func(t *state) {
+			t.flushed = true
+			search.Push(t.toServer[:], change)
+		})
+	}
+}
+
+func server(x *search.Stepper[state]) {
+	message := x.From.toServer[0]
+	if message == 0 {
+		return
+	}
+	x.Try(search.Step{Format: "the server takes a message of kind %d", A: message}, func(t *state) {
+		copy(t.toServer[:], append(t.toServer[1:], 0))
+		switch {
+		case message == create && variant == "bare-create":
+			t.atPath = first
+			search.Push(t.toServer[:], hold)
+		case message == create:
+			t.atPath, t.held, t.answer = first, first, 1
+		case message == hold && (t.atPath == t.opened || variant == "unchecked" && t.atPath != none):
+			t.held, t.answer = t.atPath, 1
+		case message == hold:
+			t.answer = 2
+		case message == release:
+			t.held = none
+		case t.held != none:
+			t.changed[t.held] = true
+		case t.atPath == t.opened:
+			t.changed[t.opened] = true
+		default:
+			t.strayed = true
+		}
+	})
+}
+
+func settle(s *state) (fault string) {
+	switch {
+	case s.strayed || s.stage == open && s.changed[first+second-s.opened]:
+		return "a change has missed the file that the guest opened"
+	case s.stage == failed && (s.made || s.changed != [3]bool{}):
+		return "an open has failed, and left a trace"
+	}
+	return ""
+}
+
+// check visits every state.
+func check(args []string) search.Result {
+	flags := flag.NewFlagSet("opens", flag.ExitOnError)
+	search.VariantFlag(flags, &variant, variants)
+	_ = flags.Parse(args) // which exits on an error
+	return (&search.Model[state]{Next: next, Settle: settle}).Check()
+}
+
+func main() { search.Main(check) }
