@@ -124,6 +124,9 @@ type fakeServer struct {
 	files   map[foldermsg.Handle]*fakeFile
 	left    map[foldermsg.Handle]foldermsg.State
 
+	// letsGo has it forget a file when that is closed.
+	letsGo bool
+
 	lists, fetches int
 }
 
@@ -141,13 +144,21 @@ func (s *fakeServer) step() {
 	case foldermsg.Ping:
 		s.outbox = append(s.outbox, m)
 	case foldermsg.Hold:
-		for _, target := range m.Open {
-			s.open(&target)
+		answer := foldermsg.Held{Question: m.Question}
+		for _, handle := range m.Closed {
+			if s.letsGo {
+				delete(s.files, handle)
+			}
 		}
-		s.outbox = append(s.outbox, foldermsg.Held{Question: m.Question})
+		for _, target := range m.Open {
+			if s.open(&target) == nil {
+				answer.Unheld = append(answer.Unheld, foldermsg.Unheld{File: target.Handle, Errno: abi.ESTALE})
+			}
+		}
+		s.outbox = append(s.outbox, answer)
 	case foldermsg.Locate:
 		if f := s.files[m.File]; f != nil {
-			s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Path: s.find(".").pathTo(f), Version: f.state().Version})
+			s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Path: s.find(".").pathTo(f), Stat: f.stat()})
 		} else {
 			s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Errno: abi.ESTALE})
 		}

@@ -7,9 +7,10 @@ import (
 
 // A finder is what a lookup remembers while it waits.
 type finder struct {
-	ask     node.Ask
-	query   *Query
-	removed bool // ask is for the last parent of a directory that is
+	ask       node.Ask
+	query     *Query
+	uncovered bool // ask is for a name whose mount has moved away
+	removed   bool // ask is for the last parent of a directory that is
 }
 
 // lookup finds one name in any directory. What is not there is no error, but a Node without a Type.
@@ -27,8 +28,14 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 		if up, ok := s.mountPoint(n, c.Mounts, dir); ok {
 			return up, nil
 		}
+	case f.uncovered:
 	case c.Mounts.covers(dir, name):
-		return c.Mounts.at(dir, name), nil
+		var err error
+		if f.uncovered, err = c.Mounts.hasMovedFrom(t, &f.ask, dir, name); err != nil {
+			return Node{}, err
+		} else if !f.uncovered {
+			return c.Mounts.at(dir, name), nil
+		}
 	case !dir.Volume.writable():
 		if root, ok := s.mounted(n, &c.Context, dir, name); ok {
 			return root, nil
@@ -39,6 +46,9 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 	switch v := dir.Volume; {
 	case v.writable():
 		e, err = s.lookupWritable(t, &f.ask, dir, name, w)
+		if f.uncovered = f.uncovered && err == node.ErrWait; v.Kind == Live && e.isDir() && name != ".." {
+			return c.Mounts.onPoint(v.node(e)), nil
+		}
 	case v.computed():
 		e, err = providers[v.Kind].Lookup(t, f.begin(c), dir.Inode.Serial, name)
 		f.end(err)

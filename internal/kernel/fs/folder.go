@@ -24,7 +24,7 @@ import (
 // up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
-// folder_held.go the files that stay open, and folder_absence.go what follows a server's return.
+// folder_open.go and folder_held.go the files that are open, and folder_absence.go what follows a server's return.
 
 func init() {
 	codec.Register(Volume{}, (*mountFolder)(nil), unmountFolder{}, noteDangling{}, noteXattr{}, noteOwner{})
@@ -95,7 +95,9 @@ type folder struct {
 	walk        treeWalk
 	favourites  []hostName // see favour
 	// held counts the kernels that have each file open. holders are on their way to say so, and tracing counts the tracers.
+	// holds has the last holder of each, until that has closed it.
 	held    map[node.Name]int
+	holds   map[node.Name]*holder
 	holders []*holder
 	tracing int
 	// writers are the kernels that may have changes to flush, each with the serial of its enrolment.
@@ -111,6 +113,8 @@ type folder struct {
 	dated uint64
 	// space is as the server last said.
 	space foldermsg.Space
+	// restless is as the server last said.
+	restless map[foldermsg.FileID]bool
 	// users are the kernels that have looked names up in it.
 	users node.Set
 	// locked has the files on which its server holds locks, each with the mount that took the last.
@@ -159,7 +163,7 @@ func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 	f := &folder{
 		name: name, number: g.lastNumber, journal: journal{name: n.Random()},
 		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
-		held: map[node.Name]int{},
+		held: map[node.Name]int{}, holds: map[node.Name]*holder{},
 	}
 	top := &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR | 0o700, Links: 2}
 	if f.top = g.recognise(f, top); f.top == (node.Name{}) {

@@ -74,6 +74,10 @@ func (g *gateway) unpack(n *node.Node, f *folder, name node.Name) {
 	g.packed.Delete(dir.key())
 	d, sh := g.files.Get(name).directory, part.Of(n).shards.Get(name)
 	d.listed, d.evicted = true, false
+	g.clock++
+	for _, number := range p.folders {
+		d.news.note(number, g.clock)
+	}
 	n.Charge(256 * len(p.entries))
 	sh.slots.added = slices.DeleteFunc(sh.slots.added, func(p position) bool { return p.slot == nil })
 	sh.slots.holes = 0
@@ -227,7 +231,7 @@ func (g *gateway) isEvictable(n *node.Node, name node.Name) bool {
 		return false
 	}
 	return in.object == nil && !in.isOpen() && !in.line.Busy() && in.owners == nil && in.UID == cred.NoID && in.GID == cred.NoID &&
-		in.live.fetching == 0 && writerPart.Of(n).dirty[name] == nil && len(watchPart.Of(n).interests[liveKey(name)]) == 0
+		in.live.fetching == 0 && writerPart.Of(n).dirty[name] == nil && !isWatched(n, name)
 }
 
 func hostStat(file *hostFile, in *inode) foldermsg.Stat {
@@ -296,6 +300,7 @@ func (g *gateway) forgetFolder(n *node.Node, f *folder) {
 	for _, name := range f.directories {
 		if dir := g.files.Get(name); dir != nil {
 			dir.directory.checks = slices.DeleteFunc(dir.directory.checks, func(c listedFor) bool { return c.Folder == f.number })
+			delete(dir.directory.wholeAt, f.number)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.writers)) {

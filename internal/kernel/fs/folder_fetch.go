@@ -30,6 +30,8 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	// A store through a mapping of the host's may change nothing but the bytes.
 	same := file.seen.Version == stat.Version && (stat.Content == file.content || stat.Content == image.Hash{} || file.content == image.Hash{})
 	unchanged := same && file.mode == stat.Mode && file.links == stat.Links
+	// The bytes of a file with no name may be the chip's last copy, so a new ctime alone does not drop them.
+	same = same || stat.Content == image.Hash{} && !hasOtherBytes(file.seen.Version, stat.Version) && g.hasLeft(name)
 	if unchanged && (stat.Content == image.Hash{} || stat.Content == file.content && f.fetchers[name] == nil) {
 		return
 	}
@@ -47,14 +49,14 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	}
 	g.clock++
 	file.news.note(f.number, g.clock)
-	file.links = stat.Links
+	file.links, file.relinked = stat.Links, file.relinked || file.links != stat.Links
 	// Those who have been granted a file as Unfetched ask its home before they read, so they need no recall.
 	if in := part.Of(n).inodes.Get(name); unchanged && in != nil && in.Size == stat.Size && in.Holes == stat.Holes && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
 		in.takeContent(stat)
 		file.content = stat.Content
 		return
 	}
-	e := &refresh{Inode: name, Volume: f.volume(), Stat: *stat, Same: same, Flushes: file.flushes}
+	e := &refresh{Inode: name, Volume: f.volume(), Stat: *stat, Same: same, Dated: stat.Version != file.seen.Version, Flushes: file.flushes}
 	round.Ask(t, name.Home, &update{File: Ref{f.volume(), name}, Edit: e})
 }
 
@@ -63,8 +65,8 @@ type refresh struct {
 	Inode  node.Name
 	Volume Volume
 	Stat   foldermsg.Stat
-	// Same says that the inode has that version, if perhaps not its bytes.
-	Same bool
+	// Same says that the inode has that version, if perhaps not its bytes. Dated says that it lacks the version's times.
+	Same, Dated bool
 	// Flushes is how many the gateway has had.
 	Flushes uint64
 
@@ -103,7 +105,7 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 		}
 		in.Unfetched, in.Holes, in.live.pageSums = false, 0, nil
 	}
-	if !e.Same {
+	if !e.Same || e.Dated {
 		in.takeVersion(stat)
 	} else if hasBytes && stat.Mode&abi.S_IFMT == abi.S_IFREG { // the host may have changed its length as it was being read
 		in.Size = stat.Size
@@ -212,15 +214,19 @@ func (r refreshed) Install(n *node.Node) {
 	if rewritten && was != (foldermsg.Version{}) {
 		g.blameIfUsed(f, r.Inode, r.Stat.Ctime, false)
 	}
-	if rewritten {
+	switch dated := was != now && file.directory == nil && !file.renamed; {
+	case rewritten:
 		tellWatchers(n, file.events(r.Inode, abi.IN_MODIFY, abi.IN_CLOSE_WRITE))
-	} else if file.mode != r.Stat.Mode || was != now && file.directory == nil {
+	case file.mode != r.Stat.Mode || dated && !file.relinked:
 		tellWatchers(n, file.events(r.Inode, abi.IN_ATTRIB))
+	case dated: // Linux tells no directory of a new count of links
+		tellWatchers(n, []event{{File: liveKey(r.Inode), Mask: abi.IN_ATTRIB}})
 	}
 	if was != now || r.Stat.Content != (image.Hash{}) {
 		file.content = r.Stat.Content
 	}
 	file.seen.Version, file.mode, file.sharing.behind = now, r.Stat.Mode, false
+	file.renamed, file.relinked = false, false
 	if r.Mapped || r.Bereft && f.held[r.Inode] == 0 { // the server may soon have no way to a file that it does not hold
 		g.fetch(n, f, r.Inode).forOpenFile = true
 	}

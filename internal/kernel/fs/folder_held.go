@@ -3,6 +3,7 @@ package fs
 import (
 	"cmp"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -15,8 +16,8 @@ import (
 // server holds a descriptor of each file and directory that stays open. If the host takes the name that the chip knows, that tells
 // where it has gone, and serves for reads and writes if it has gone altogether.
 //
-// Most files are closed again at once. So a kernel tells of one only when it has been open for a moment, or before output,
-// by which the host could learn that it is open.
+// An open waits for that (folder_open.go), and a close is told at once. Of a working directory, a running program or a mount, a
+// kernel tells only when it has had that for a moment, or before output, by which the host could learn of it.
 
 func init() { codec.Register(tellHeld{}, (*heldTimer)(nil), (*tracer)(nil), (*holder)(nil)) }
 
@@ -32,7 +33,7 @@ func (a openFile) compare(b openFile) int {
 
 type openFiles struct {
 	counts map[openFile]int32
-	// untold are those that have been opened or closed since their gateways were last told.
+	// untold are those that their gateways do not know to be open.
 	untold   map[openFile]bool
 	hasTimer bool
 }
@@ -55,6 +56,8 @@ func countOpen(n *node.Node, r *Ref, more int32) {
 	case wasOpen == (o.counts[file] > 0):
 	case o.untold[file]:
 		delete(o.untold, file)
+	case wasOpen:
+		n.Tell(file.folder.Gateway, tellHeld{Folder: file.folder.Number, Closed: []node.Name{file.inode}})
 	default:
 		if o.untold[file] = true; !o.hasTimer {
 			o.hasTimer = true
@@ -75,26 +78,26 @@ func (r *heldTimer) Serve(t *node.Task) (any, error) {
 }
 
 // TellOpenFiles has the servers of live folders hold the files that are open on this kernel. It goes before a write of output.
-func TellOpenFiles(n *node.Node) { tellOpenFiles(n, func(openFile) bool { return true }) }
-
-func tellOpenFiles(n *node.Node, due func(openFile) bool) {
+func TellOpenFiles(n *node.Node) {
 	o := openFilesPart.Of(n)
 	if len(o.untold) == 0 {
 		return
 	}
 	files, tell := slices.SortedFunc(maps.Keys(o.untold), openFile.compare), tellHeld{}
-	files = slices.DeleteFunc(files, func(file openFile) bool { return !due(file) })
+	clear(o.untold)
 	for i, file := range files {
-		delete(o.untold, file)
-		if o.counts[file] > 0 {
-			tell.Opened = append(tell.Opened, file.inode)
-		} else {
-			tell.Closed = append(tell.Closed, file.inode)
-		}
-		if tell.Folder = file.folder.Number; i+1 == len(files) || files[i+1].folder != file.folder {
+		if tell.Folder, tell.Opened = file.folder.Number, append(tell.Opened, file.inode); i+1 == len(files) || files[i+1].folder != file.folder {
 			n.Tell(file.folder.Gateway, tell)
 			tell = tellHeld{}
 		}
+	}
+}
+
+// tellOpen is TellOpenFiles for one file, of any volume.
+func tellOpen(n *node.Node, r Ref) {
+	if o, file := openFilesPart.Of(n), (openFile{r.Volume.folder(), r.Inode}); r.Volume.Kind == Live && o.untold[file] {
+		delete(o.untold, file)
+		n.Tell(file.folder.Gateway, tellHeld{Folder: file.folder.Number, Opened: []node.Name{file.inode}})
 	}
 }
 
@@ -123,7 +126,6 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 	for _, file := range tell.Opened {
 		if f.held[file]++; f.held[file] == 1 {
 			changed = append(changed, file)
-			gatewayPart.Of(n).traceIfLost(n, f, file)
 			gatewayPart.Of(n).severIfReleased(f, file)
 		}
 	}
@@ -134,6 +136,11 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 		}
 	}
 	f.hold(n, changed)
+	for _, file := range changed {
+		if f.held[file] > 0 {
+			gatewayPart.Of(n).traceIfLost(n, f, file)
+		}
+	}
 	if f.lingers || f.outlived && len(f.servers) == 0 {
 		gatewayPart.Of(n).tidy(n, f)
 	}
@@ -141,11 +148,15 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 
 // hold has the server told whether some files are open.
 func (f *folder) hold(n *node.Node, files []node.Name) {
-	if len(files) > 0 {
-		h := &holder{folder: f, files: files}
-		f.holders = append(f.holders, h)
-		n.Spawn(h)
+	if len(files) == 0 {
+		return
 	}
+	h := &holder{folder: f, files: files}
+	f.holders = append(f.holders, h)
+	for _, file := range files {
+		f.holds[file] = h
+	}
+	n.Spawn(h)
 }
 
 // isDue reports whether output must wait for it. Nothing rests on the news of a close.
@@ -158,57 +169,101 @@ type holder struct {
 	folder *folder
 	files  []node.Name
 
+	begun    bool
+	flushes  node.Round
 	question *question
-	reads    node.Round
-	done     bool
+	// awaited says that a call waits for it.
+	awaited, done bool
+	// unheld are those of its files that the server could not hold.
+	unheld []foldermsg.Unheld
+}
+
+// hurry is for a call that comes to wait for it.
+func (h *holder) hurry(n *node.Node) {
+	if h.awaited = true; h.question != nil && !h.question.sent && h.folder.sendTimer != nil {
+		gatewayPart.Of(n).send(n, h.folder)
+	}
+}
+
+// refusal is why the server does not hold a file, or nil.
+func (h *holder) refusal(file node.Name) error {
+	if i := slices.IndexFunc(h.unheld, func(u foldermsg.Unheld) bool { return fileOf(u.File) == file }); i >= 0 {
+		return h.unheld[i].Errno
+	}
+	return nil
 }
 
 func (h *holder) Serve(t *node.Task) (any, error) {
 	g, f := gatewayPart.Of(t.Node), h.folder
-	if h.question == nil {
-		var m foldermsg.Hold
-		for _, file := range h.files {
-			if f.held[file] == 0 || g.files.Look(file) == nil {
-				m.Closed = append(m.Closed, handleFor(file))
-			} else if target, err := g.target(f, file); err == nil {
-				if m.Open = append(m.Open, target); g.files.Look(file).mapped {
-					m.Mapped = append(m.Mapped, target.Handle)
-				}
-			} else {
-				return nil, g.changed.Wait(t)
+	if !h.begun {
+		h.begun = true
+		for _, file := range h.files { // its last changes need the descriptor too
+			if f.held[file] == 0 && f.writers[file.Home] != 0 {
+				h.flushes.Ask(t, file.Home, &flushFile{File: file})
 			}
+		}
+	}
+	if err := h.flushes.Wait(); err != nil {
+		return nil, err
+	}
+	if h.question == nil {
+		m, err := h.message(g)
+		if err != nil {
+			return nil, g.changed.Wait(t)
 		}
 		h.question = g.ask(t.Node, f, f.top, func(number uint64) any {
 			m.Question = number
 			return m
 		})
+		if h.awaited {
+			h.hurry(t.Node)
+		}
 	}
 	if err := h.question.wait(t); err == node.ErrWait {
 		return nil, err
 	}
-	if held, _ := h.question.answer.(foldermsg.Held); len(held.Lost) > 0 {
-		if err := gatherReads(t, f, &h.reads); err == node.ErrWait {
-			return nil, err
-		}
-		for _, file := range held.Lost {
-			g.blameLost(f, fileOf(file))
-		}
-	}
+	held, _ := h.question.answer.(foldermsg.Held)
+	h.unheld, h.question = held.Unheld, nil
 	h.done, f.holders = true, slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h })
 	g.changed.WakeAll()
 	return nil, nil
 }
 
-// traceHeld follows the host's taking of a file's last name. It finds what is open of that file, or beneath that directory.
+// message fails while a file has no path. Only the last holder of a file closes it, since any other may have missed a flush.
+func (h *holder) message(g *gateway) (m foldermsg.Hold, _ error) {
+	f := h.folder
+	for _, name := range h.files {
+		if file := g.files.Look(name); f.held[name] > 0 && file != nil {
+			target, err := g.target(f, name)
+			if err != nil {
+				return m, err
+			}
+			if m.Open = append(m.Open, target); file.mapped {
+				m.Mapped = append(m.Mapped, target.Handle)
+			}
+		} else if f.holds[name] == h {
+			m.Closed = append(m.Closed, handleFor(name))
+		}
+	}
+	for _, handle := range m.Closed {
+		if f.held[fileOf(handle)] == 0 {
+			delete(f.holds, fileOf(handle))
+		}
+	}
+	return m, nil
+}
+
+// traceHeld follows the host's taking of a name. It finds what has left its folder with that, and is open.
 func (g *gateway) traceHeld(n *node.Node, name node.Name) {
 	for _, f := range g.folders {
 		open := []node.Name{name}
 		if g.isDirectory(name) {
 			open = slices.SortedFunc(maps.Keys(f.held), compareInodes)
 		}
-		for _, file := range open {
-			if f.held[file] > 0 && g.isBeneath(file, name) {
-				g.trace(n, f, file)
+		for _, held := range open {
+			if file := g.files.Look(held); f.held[held] > 0 && file != nil &&
+				(held == name || slices.ContainsFunc(file.names, func(at hostName) bool { return g.isBeneath(at.Dir, name) })) {
+				g.trace(n, f, held)
 			}
 		}
 	}
@@ -218,6 +273,8 @@ func (g *gateway) traceHeld(n *node.Node, name node.Name) {
 type tracer struct {
 	folder *folder
 	file   node.Name
+	// follows says that it is for a guest's watch. The file keeps its inode until the tracer has ended.
+	follows bool
 
 	question *question
 	lister   *lister
@@ -230,9 +287,16 @@ func (r *tracer) Serve(t *node.Task) (any, error) {
 	if err := r.step(t, g); err == node.ErrWait {
 		return nil, err
 	}
-	if r.lister != nil && r.tries < mostTries && g.isDirectory(r.file) && !g.isBeneath(r.file, r.folder.top) { // it has moved on
-		*r = tracer{folder: r.folder, file: r.file, tries: r.tries + 1}
+	if r.lister != nil && r.tries < mostTries && (g.hasLeft(r.file) || g.isDirectory(r.file) && !g.isBeneath(r.file, r.folder.top)) { // it has moved on
+		*r = tracer{folder: r.folder, file: r.file, follows: r.follows, tries: r.tries + 1}
 		return r.Serve(t)
+	}
+	switch file := g.files.Look(r.file); {
+	case !r.follows || file == nil || file.released:
+	case file.directory != nil:
+		g.list(t.Node, r.folder, r.file, true) // so that its server watches it again
+	case len(file.names) == 0:
+		g.tellNameless(t.Node, r.folder, r.file)
 	}
 	r.folder.tracing--
 	g.changed.WakeAll()
@@ -243,8 +307,11 @@ func (r *tracer) step(t *node.Task, g *gateway) error {
 	n, f := t.Node, r.folder
 	if r.question == nil {
 		m := foldermsg.Locate{File: handleFor(r.file)}
-		if g.isDirectory(r.file) {
-			m.Dir = g.files.Look(r.file).seen.ID
+		if file := g.files.Look(r.file); file != nil && !file.removed && !file.released {
+			m.ID, m.IsDir = file.seen.ID, file.directory != nil
+			if was, err := g.pathTo(f, file.sharing.lastName); err == nil {
+				m.Near = path.Dir(was)
+			}
 		}
 		r.question = g.ask(n, f, r.file, func(number uint64) any {
 			m.Question = number
@@ -256,7 +323,6 @@ func (r *tracer) step(t *node.Task, g *gateway) error {
 	}
 	found := r.question.answer.(foldermsg.Located)
 	if found.Path == "" {
-		g.takeWritten(n, f, r.file, found.Version)
 		return nil
 	}
 	if r.lister == nil {

@@ -368,7 +368,7 @@ func (g *gateway) afterChanges(n *node.Node, f *folder, name node.Name, file *ho
 	case file.released:
 		g.files.Delete(name)
 	case file.overlooked && file.moving == 0:
-		if file.overlooked = false; len(file.names) == 0 && file.isRegular() && f.held[name] > 0 {
+		if file.overlooked = false; g.hasLeft(name) && f.held[name] > 0 {
 			g.fetch(n, f, name).forOpenFile = true
 		}
 		for _, at := range file.names {

@@ -12,7 +12,9 @@ import (
 // When the names that the chip has of a live folder's directory may be used, and how they are asked for.
 //
 // Invariant: while its folder has a server, a job uses a directory only after the answer to a List that was sent after the job
-// was started. Grants say up to which mount that is so, and so a new job recalls nothing.
+// was started, and after the server last failed to look at it. Grants say up to which mount that is so, and so a new job recalls nothing.
+//
+// A server tells how the host differs from what it has told. That is enough only while the chip has no names from another folder's.
 
 func init() { codec.Register((*lister)(nil)) }
 
@@ -33,6 +35,8 @@ type hostDirectory struct {
 	pending map[string]pendingName
 	looks   map[string][]mountRead // see folder_absence.go
 	news    newsOrder
+	// wholeAt has, by folder, the last question that was answered with all its names.
+	wholeAt map[uint32]uint64
 	// lostAt is when the host last took its name, and tracedAt when it was last looked for, by the gateway's clock.
 	lostAt, tracedAt uint64
 }
@@ -88,6 +92,14 @@ func (d *hostDirectory) distrust(folder uint32) {
 	d.vouched, d.wanted = nil, nil
 }
 
+// isKnownTo reports whether a folder's server knows all the names that the chip has of a directory.
+func (g *gateway) isKnownTo(f *folder, dir *hostFile) bool {
+	if p := g.packed.Look(dir.key()); p != nil && slices.ContainsFunc(p.folders, func(number uint32) bool { return number != f.number }) {
+		return false
+	}
+	return dir.directory.news.admits(f.number, dir.directory.wholeAt[f.number])
+}
+
 func (g *gateway) noteListed(f *folder, name node.Name, mount uint32) {
 	if g.files.Get(name).directory.checks.add(listedFor{f.number, mount}) {
 		f.directories = g.appendKnown(f.directories, name)
@@ -119,6 +131,7 @@ func isCurrent(n *node.Node, dir *Ref) bool {
 type listWait struct {
 	lister *lister
 	asked  []hostName // see stepFor
+	check  *question  // see awaitPresent
 }
 
 // step returns nil if the directory's names may be used in this step. Its doubts count unless ignoresDoubts is set, which a task
@@ -128,6 +141,9 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 		return nil
 	}
 	n, g := t.Node, gatewayPart.Of(t.Node)
+	if !ignoresDoubts && w.awaitPresent(t, &dir) != nil {
+		return node.ErrWait
+	}
 	if l := w.lister; l != nil && l.done && l.dir == dir.Inode {
 		if w.lister = nil; l.err != nil && l.err != errAbsent && l.err != errBusy {
 			return l.err
@@ -288,7 +304,8 @@ func (l *lister) ask(t *node.Task, g *gateway) error {
 		return g.changed.Wait(t)
 	case m.Dir == foldermsg.FileID{}:
 		return errAbsent
-	case !d.listed && g.packed.Look(dir.key()) == nil && (l.all || !d.unreadable && !l.folder.name.Sparse), l.all && len(d.doubts) > 0, len(d.doubts) > foldermsg.MostEntries:
+	case !d.listed && g.packed.Look(dir.key()) == nil && (l.all || !d.unreadable && !l.folder.name.Sparse),
+		l.all && (len(d.doubts) > 0 || !g.isKnownTo(l.folder, dir)), len(d.doubts) > foldermsg.MostEntries:
 		m.Whole = true
 	case !l.all && len(d.doubts)+len(d.wanted) == 0:
 		return nil
@@ -306,7 +323,9 @@ func (l *lister) ask(t *node.Task, g *gateway) error {
 // grantCurrent is grant for a live folder. It reports whether more than ".." may be granted.
 func (sh *shard) grantCurrent(t *node.Task, dir *Ref, sl *slot, g *grantNames) bool {
 	file := gatewayPart.Of(t.Node).files.Look(dir.Inode)
-	if isCurrent(t.Node, dir) {
+	if sl.name != ".." && isRestless(t.Node, dir) {
+		return false
+	} else if isCurrent(t.Node, dir) && !isRestless(t.Node, dir) {
 		g.Listed = file.directory.checks[file.directory.checks.index(dir.Volume.Number)]
 		if up := sh.slots.byName.Get(".."); up.claims == 0 { // so that the asker can name the files that it opens
 			sh.grantSingly(t, up)

@@ -7,8 +7,12 @@ import (
 // The host may move a directory before the gateway has heard that a guest is in it, and to a place that no job has listed.
 // Nothing tells that from a removal. So a directory that has left its folder is traced when a guest next turns out to use it.
 
-// traceIfLost starts a tracer for a directory that the host has taken away, alone or with one above it, unless one has looked since.
+// traceIfLost starts a tracer for a file that the host has taken away, alone or with a directory above it. For a directory it does
+// nothing if one has looked since.
 func (g *gateway) traceIfLost(n *node.Node, f *folder, name node.Name) {
+	if g.hasLeft(name) && !g.files.Look(name).removed && f.reachable() {
+		g.trace(n, f, name)
+	}
 	if !g.isDirectory(name) || !f.reachable() {
 		return
 	}
@@ -39,10 +43,12 @@ func isBeingTraced(n *node.Node, dir Ref) bool {
 	return f.tracing > 0
 }
 
-func (g *gateway) trace(n *node.Node, f *folder, name node.Name) {
+func (g *gateway) trace(n *node.Node, f *folder, name node.Name) *tracer {
 	if g.isDirectory(name) && f.reachable() {
 		g.files.Get(name).directory.tracedAt = g.clock
 	}
 	f.tracing++
-	n.Spawn(&tracer{folder: f, file: name})
+	r := &tracer{folder: f, file: name}
+	n.Spawn(r)
+	return r
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
-	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
@@ -16,12 +15,12 @@ import (
 // A merge must not wait for a claim, whose holder may be waiting for the server's next message. So it freezes the directory, recalls
 // all its grants, and changes the names in one step. It leaves out those that a guest is changing, and has them listed again.
 
-func init() { codec.Register((*tellEvents)(nil)) }
-
 // A batchMerge takes in listings that show the host's changes in order only together. It keeps all their directories frozen meanwhile.
 type batchMerge struct {
 	due    []*listingMerge
 	freeze freeze
+	// transitions are those of the listings that are done.
+	transitions []*transition
 }
 
 func newBatchMerge(t *node.Task, g *gateway, f *folder) *batchMerge {
@@ -42,8 +41,10 @@ func (b *batchMerge) step(t *node.Task, g *gateway, f *folder) error {
 		if err := b.due[0].step(t, g, f); err != nil {
 			return err
 		}
+		b.transitions = append(b.transitions, b.due[0].transitions...)
 	}
 	b.freeze.thaw(g)
+	tellWatchers(t.Node, g.narrate(b.transitions))
 	return nil
 }
 
@@ -55,7 +56,7 @@ type listingMerge struct {
 	begun, applied bool
 	freeze         freeze
 	refreshes      node.Round
-	events         []event
+	transitions    []*transition
 }
 
 // A freeze takes back all that was granted of some directories, and keeps them from being used until thaw.
@@ -104,6 +105,7 @@ func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 			g.files.Get(m.dir).directory.distrust(f.number)
 		} else {
 			m.freezeAffected(t, g, f)
+			m.checkBasis(t, g, f)
 		}
 	}
 	if err := m.freeze.round.Wait(); err != nil {
@@ -123,8 +125,21 @@ func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 	} else if q != nil && g.isDirectory(m.dir) && f.name.Sparse {
 		g.files.Get(m.dir).directory.vouch(q.message.(foldermsg.List).Names, q.lastMount)
 	}
-	tellWatchers(t.Node, m.events)
 	return nil
+}
+
+// checkBasis has the folder's jobs list the directory again, if the listing has only differences from names that are not the chip's.
+func (m *listingMerge) checkBasis(t *node.Task, g *gateway, f *folder) {
+	switch dir := g.files.Get(m.dir); {
+	case m.question != nil && m.listing.Whole:
+		if dir.directory.wholeAt == nil {
+			dir.directory.wholeAt = map[uint32]uint64{}
+		}
+		dir.directory.wholeAt[f.number] = m.question.number
+	case m.question == nil && !m.listing.Whole && !g.isKnownTo(f, dir):
+		m.freeze.add(t, m.dir)
+		dir.directory.distrust(f.number)
+	}
 }
 
 // isDirectory reports whether a directory still exists on the chip.
@@ -234,9 +249,7 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 			d.news.note(f.number, g.clock)
 		}
 	}
-	if !d.listed {
-		d.listed, m.events = l.Whole, nil
-	}
+	d.listed = d.listed || l.Whole
 	sh := part.Of(n).shards.Look(m.dir)
 	for i := range l.Entries {
 		e := &l.Entries[i]
@@ -284,6 +297,8 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 		case name == node.Name{}:
 			name = g.addFile(n, f, stat)
 		case !g.isDirectory(name):
+			file := g.files.Get(name)
+			file.renamed = file.seen.Version != stat.Version
 		case g.isBeneath(at.Dir, name): // it is mounted within itself, or the names above are out of date
 			return true
 		case g.isMoving(at.Dir), !m.uproot(n, g, name):
@@ -301,9 +316,12 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 	if old.exists() != now.exists() {
 		g.suspect(f, at, hostName{at.Dir, "."}, changedAt)
 	}
-	m.noteEvents(n, g, at, old, now)
+	story := m.listing.Stories[at.Name]
+	m.noteTransition(n, g, at, old, now, story)
 	if g.putName(n, at, now) {
-		g.disown(n, f, old.Inode)
+		g.disown(n, f, old.Inode, story&foldermsg.MovedOut != 0)
+	} else if g.hasLeft(old.Inode) { // its other names are in directories that have left
+		g.traceHeld(n, old.Inode)
 	}
 	return true
 }
@@ -319,8 +337,8 @@ func (m *listingMerge) uproot(n *node.Node, g *gateway, name node.Name) bool {
 		if !g.isFree(n, was) {
 			return false
 		}
+		m.noteTransition(n, g, was, dir.entry(name), Entry{}, foldermsg.MovedOut)
 		g.putName(n, was, Entry{})
-		m.events = append(m.events, nameEvent(was, dir.entry(name), abi.IN_MOVED_FROM))
 	}
 	return true
 }
@@ -344,16 +362,27 @@ func (g *gateway) putName(n *node.Node, at hostName, e Entry) (nameless bool) {
 }
 
 // disown is for a file whose last name the host has taken.
-func (g *gateway) disown(n *node.Node, f *folder, name node.Name) {
+func (g *gateway) disown(n *node.Node, f *folder, name node.Name, moved bool) {
 	g.traceHeld(n, name)
 	file := g.files.Get(name)
+	follows := moved && isWatched(n, name)
+	if follows {
+		g.trace(n, f, name).follows = true
+	}
 	if file.directory == nil {
-		file.links = 0
-		n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: setLinks{Nameless: true}})
+		if !follows {
+			g.tellNameless(n, f, name)
+		}
 		return
 	}
 	g.orphans, file.directory.lostAt = g.appendKnown(g.orphans, name), g.clock
 	postRecalls(n, name)
+}
+
+// tellNameless lets the inode of a file with no name go, once it is closed.
+func (g *gateway) tellNameless(n *node.Node, f *folder, name node.Name) {
+	g.files.Get(name).links = 0
+	n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: setLinks{Nameless: true}})
 }
 
 // postRecalls takes back the names of a directory that cannot be found, and does not wait for that.
@@ -362,59 +391,3 @@ func postRecalls(n *node.Node, name node.Name) {
 		n.Post(reader, recallDirectory{name})
 	}
 }
-
-// noteEvents tells a change of a name as the events that most likely made it.
-func (m *listingMerge) noteEvents(n *node.Node, g *gateway, at hostName, old, now Entry) {
-	if !n.Watching {
-		return
-	}
-	add := func(e Entry, masks ...uint32) {
-		for _, mask := range masks {
-			m.events = append(m.events, nameEvent(at, e, mask))
-		}
-	}
-	hasMoved := func(e Entry) bool {
-		return slices.ContainsFunc(m.events[max(0, len(m.events)-pageNames):], func(earlier event) bool { return earlier.Cookie == cookieOf(e) })
-	}
-	isLast := old.exists() && len(g.files.Look(old.Inode).names) == 1
-	if isLast {
-		m.events = append(m.events, event{File: liveKey(old.Inode), Mask: abi.IN_ATTRIB}, event{File: liveKey(old.Inode), Mask: abi.IN_DELETE_SELF})
-	}
-	switch {
-	case !now.exists() && hasMoved(old):
-		from := nameEvent(at, old, abi.IN_MOVED_FROM)
-		m.events = slices.Insert(m.events, slices.IndexFunc(m.events, func(to event) bool { return to.Cookie == from.Cookie }), from)
-	case !now.exists():
-		add(old, abi.IN_DELETE)
-	case old.exists() || hasMoved(now) || len(g.files.Look(now.Inode).names) > 0:
-		add(now, abi.IN_MOVED_TO)
-	case now.Type == abi.S_IFREG:
-		add(now, abi.IN_CREATE, abi.IN_MODIFY, abi.IN_CLOSE_WRITE)
-	default:
-		add(now, abi.IN_CREATE)
-	}
-}
-
-func cookieOf(e Entry) uint32 { return 1<<31 | uint32(e.Inode.Serial)<<10 | uint32(e.Inode.Home) }
-
-func nameEvent(at hostName, e Entry, mask uint32) event {
-	told := event{File: liveKey(at.Dir), Name: at.Name, Mask: mask}
-	if mask&(abi.IN_MOVED_FROM|abi.IN_MOVED_TO) != 0 {
-		told.Cookie = cookieOf(e)
-	}
-	if e.isDir() {
-		told.Mask |= abi.IN_ISDIR
-	}
-	return told
-}
-
-// tellWatchers reports changes of the host's.
-func tellWatchers(n *node.Node, events []event) {
-	if n.Watching && len(events) > 0 {
-		n.Spawn(&tellEvents{Report{events: events}})
-	}
-}
-
-type tellEvents struct{ report Report }
-
-func (r *tellEvents) Serve(t *node.Task) (any, error) { return nil, r.report.Step(t) }

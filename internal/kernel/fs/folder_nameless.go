@@ -35,26 +35,14 @@ func (file *hostFile) mayBeShared() bool {
 	return file.isRegular() && (s.behind || s.users == foldermsg.SomeUsers || s.users == foldermsg.UnknownUsers && !temporary)
 }
 
-// tellHostFiles goes before a name is removed or replaced. A file that a guest has just made is not told of, since it is most
-// likely a temporary one, of which the host need have no bytes.
-func tellHostFiles(n *node.Node, v Volume) {
-	if v.Kind != Live {
-		return
-	}
-	tellOpenFiles(n, func(file openFile) bool {
-		return openFilesPart.Of(n).counts[file] == 0 || file.inode.Home == file.folder.Gateway && !isGuestMade(n, file.inode)
-	})
-}
-
-func isGuestMade(n *node.Node, name node.Name) bool {
-	in := part.Of(n).inodes.Look(name)
-	return in != nil && in.Number == 0
-}
-
 // isShared reports whether a file is open, and either the host may have it open too or only the host has its bytes.
 // It then keeps its record after a guest has removed it.
 func (g *gateway) isShared(n *node.Node, name node.Name) bool {
-	usedOnHost := g.files.Look(name).sharing.users == foldermsg.SomeUsers // then an open that has not been told of matters too
+	file := g.files.Look(name)
+	if !file.isTheHosts() && file.sharing.users == foldermsg.NoUsers && !isUnfetched(n, name) { // the host need not have the bytes of a temporary file
+		return false
+	}
+	usedOnHost := file.sharing.users == foldermsg.SomeUsers // then an open that has not been told of matters too
 	return slices.ContainsFunc(g.folders, func(f *folder) bool {
 		return f.held[name] > 0 && isUnfetched(n, name) || (f.held[name] > 0 || usedOnHost) && f.reachable()
 	})
@@ -124,15 +112,6 @@ func (g *gateway) blameIfShared(f *folder, name node.Name, uses ...mountRead) {
 	}
 }
 
-// blameLost is for a file of Held.Lost.
-func (g *gateway) blameLost(f *folder, name node.Name) {
-	if file := g.files.Look(name); file != nil && !file.removed {
-		for _, open := range file.opens {
-			g.report(open.Mount, fmt.Sprintf("the host wrote to %q and took it away just as the job opened it: the job has not seen those bytes", g.lastPath(f, file)), "")
-		}
-	}
-}
-
 // lastPath names a file for the user, although it may have lost its name.
 func (g *gateway) lastPath(f *folder, file *hostFile) string {
 	at := file.sharing.lastName
@@ -192,9 +171,16 @@ func (g *gateway) hasLeft(name node.Name) bool {
 	})
 }
 
-// takeWritten fetches a file with no name, if the host has other bytes in it than the chip has seen.
-func (g *gateway) takeWritten(n *node.Node, f *folder, name node.Name, now foldermsg.Version) {
-	if file := g.files.Look(name); file != nil && file.isRegular() && hasOtherBytes(file.seen.Version, now) {
-		g.fetch(n, f, name).forOpenFile = true
+// takeNameless brings an open file that is in no folder up to date with what its server has seen of it.
+func (g *gateway) takeNameless(t *node.Task, round *node.Round, f *folder, name node.Name, stat *foldermsg.Stat) error {
+	switch file := g.files.Look(name); {
+	case round.Len() > 0 || !g.hasLeft(name):
+	case g.unanswered(file.lastChange):
+		g.files.Get(name).overlooked = true
+	case hasOtherBytes(file.seen.Version, stat.Version):
+		g.fetch(t.Node, f, name).forOpenFile = true
+	default:
+		g.refresh(t, round, f, name, stat, 0)
 	}
+	return round.Wait()
 }

@@ -193,7 +193,8 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 	switch c.op {
 	case foldermsg.Create:
 		g.link(moved.Inode, from)
-		if f.held[moved.Inode] > 0 { // that may have been told before the file had a record
+		// Its open may have been told before it had a record. The server holds it even if no open has made it.
+		if f.held[moved.Inode] > 0 || moved.Type == abi.S_IFREG && c.flags == 0 {
 			f.hold(t.Node, []node.Name{moved.Inode})
 		}
 		if moved.isDir() {

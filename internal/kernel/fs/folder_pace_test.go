@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 )
@@ -14,6 +15,9 @@ func TestChangesThatNobodyAwaitsGoToTheHostTogether(t *testing.T) {
 			for c.stepAny() {
 			}
 		}
+		kept := c.must(2, c.path("/a/log").opening(abi.O_CREAT|abi.O_WRONLY)).(caps.Ticket) // or else each open would wait for the host
+		defer kept.Drop(c.Nodes[2])
+		c.rest()
 		c.write(2, "/a/log", abi.O_APPEND, "1")
 		c.write(2, "/a/log", abi.O_APPEND, "2")
 		settle()
@@ -31,7 +35,7 @@ func TestChangesThatNobodyAwaitsGoToTheHostTogether(t *testing.T) {
 	})
 }
 
-func TestAScriptAsksTheGatewayOnceForEachLineAndEachRemoval(t *testing.T) {
+func TestAScriptCostsTheGatewayFewMessagesForEachLineAndEachRemoval(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
 		fromGateway, send := 0, c.Nodes[testGateway].Send
 		c.Nodes[testGateway].Send = func(to machine.Peer, payload []byte) {
@@ -48,7 +52,7 @@ func TestAScriptAsksTheGatewayOnceForEachLineAndEachRemoval(t *testing.T) {
 			fromGateway = 0
 			c.write(2, "/a/log", abi.O_APPEND, "line")
 		}
-		want("a line", 1)
+		want("the open, the flush and the close of a line", 3)
 		log := c.path("/a/log")
 		c.must(2, func(t *node.Task, _ *node.Ask) (any, error) { return nil, log.Remove(t, false) })
 		want("the removal and the release of the inode", 2)

@@ -64,8 +64,12 @@ type hostFile struct {
 	sharing      sharing
 	// overlooked says that the host has told of another version while the chip had changes on their way.
 	overlooked bool
-	written    bool // it is among some folder's written files
-	released   bool
+	// renamed and relinked say that the host has given it a name, or another count of links, since it was last refreshed.
+	// Either explains a new ctime.
+	renamed, relinked bool
+
+	written  bool // it is among some folder's written files
+	released bool
 	// removed says that a guest has removed its last link, and mapped that one has mapped it at some time.
 	removed, mapped bool
 

@@ -94,8 +94,9 @@ type fromServer struct {
 	peer    machine.Peer
 	message any
 
-	merge *batchMerge
-	round node.Round
+	merge  *batchMerge
+	freeze freeze
+	round  node.Round
 }
 
 func (r *fromServer) Serve(t *node.Task) (any, error) {
@@ -160,14 +161,16 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		g.vouchChecked(f, f.question(m.Question))
 		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Written:
-		if file := g.files.Get(fileOf(m.File)); file != nil {
-			file.sharing.users, file.sharing.behind = cmp.Or(m.Users, file.sharing.users), hasOtherBytes(file.seen.Version, m.Version)
+		name := fileOf(m.File)
+		if file := g.files.Get(name); file != nil && r.round.Len() == 0 {
+			file.sharing.users, file.sharing.behind = cmp.Or(m.Users, file.sharing.users), hasOtherBytes(file.seen.Version, m.Stat.Version)
+			if m.InFolder && g.hasLeft(name) {
+				g.trace(n, f, name)
+			}
 		}
-		if file := g.files.Look(fileOf(m.File)); file != nil && len(file.names) == 0 && !g.unanswered(file.lastChange) {
-			g.takeWritten(n, f, fileOf(m.File), m.Version)
-		} else if file != nil && len(file.names) == 0 {
-			g.files.Get(fileOf(m.File)).overlooked = true
-		}
+		return g.takeNameless(t, &r.round, f, name, &m.Stat)
+	case foldermsg.Restless:
+		return g.takeRestless(t, f, m.Dirs, &r.freeze)
 	case foldermsg.Probed:
 		f.answer(m.Question, m.Errno, nil)
 	case foldermsg.Kept:
@@ -175,6 +178,11 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 	case foldermsg.Held:
 		f.answer(m.Question, 0, m)
 	case foldermsg.Located:
+		if q := f.question(m.Question); q != nil && m.Errno == 0 && m.Path == "" {
+			if err := g.takeNameless(t, &r.round, f, q.subject, &m.Stat); err != nil {
+				return err
+			}
+		}
 		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Locked:
 		if q := f.question(m.Question); q != nil && q.endsLocks() { // the server may be lost before the call has ended
@@ -226,7 +234,7 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 		f.loseLocks()
 		j := &f.journal
 		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
-		f.batch = nil
+		f.batch, f.restless = nil, nil
 		for _, q := range f.questions {
 			q.sent = false
 		}

@@ -52,6 +52,9 @@ func isUsable(n *node.Node, dir *Ref, name string) bool {
 // stepSparse is stepFor in a sparse folder.
 func (w *listWait) stepSparse(t *node.Task, f *folder, at place) error {
 	n, g := t.Node, gatewayPart.Of(t.Node)
+	if err := w.awaitPresent(t, &at.Dir); err != nil {
+		return err
+	}
 	file := g.files.Look(at.Dir.Inode)
 	if file == nil || !g.isBeneath(at.Dir.Inode, f.top) || file.seen.ID == (foldermsg.FileID{}) || !f.reachable() && file.directory.listed {
 		return w.step(t, at.Dir, false)

@@ -59,7 +59,10 @@ func TestAJobPaysOnlyForWhatItUses(t *testing.T) {
 		c.wantText(2, "/a/f", "older")
 		want("two reads", 1, 1)
 		c.rest()
-		c.costs(0, "a second read", 2, c.path("/a/f").reading())
+		c.costs(0, "a look at a file that has been read", 2, step(c.path("/a/f").Stat))
+		c.wantText(2, "/a/f", "older")
+		want("a second read", 1, 1)
+		c.rest()
 		c.costs(0, "a name that is not there", 2, c.path("/a/missing.h").reading())
 		c.mount(s, "/b", true)
 		c.wantText(2, "/b/f", "older")
@@ -70,6 +73,8 @@ func TestAJobPaysOnlyForWhatItUses(t *testing.T) {
 func TestWritesToAnOpenFileReachTheHost(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
 		file := c.must(2, c.path("/a/log").opening(abi.O_CREAT|abi.O_WRONLY)).(caps.Ticket)
+		for c.stepAny() { // the news of the open
+		}
 		c.costs(0, "a write", 2, using(file, &caps.Write{Bytes: []byte("1")}))
 		c.sync(Visible)
 		c.wantOnHost("log", "1")

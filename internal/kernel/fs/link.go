@@ -133,6 +133,9 @@ func (p *Path) nameLink(t *node.Task, to *Path) (Entry, error) {
 			return p.linkFrom(t, from.(place), to, file)
 		}
 	}
+	if p.found.Volume.Kind == Live { // its gateway knows all the names that it has in the folder
+		return Entry{}, abi.ENOENT
+	}
 	return Entry{}, abi.ESTALE
 }
 

@@ -44,9 +44,10 @@ func (p *Path) open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			file := p.newRegular()
 			file.created = true
 			noteOpen(t.Node, &p.found.Ref)
+			tellOpen(t.Node, p.found.Ref)
 			return p.ticket(t.Node, file.begin(t.Node, accessOf(flags)), flags), nil
 		}
-		if ticket, err := p.openSafely(t, flags); !p.stale(err) {
+		if ticket, err := p.openHeld(t, flags); !p.stale(err) {
 			return ticket, err
 		}
 	}

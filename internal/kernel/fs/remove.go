@@ -40,7 +40,6 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	} else if covered {
 		return abi.EBUSY
 	}
-	tellHostFiles(t.Node, p.dir.Volume)
 	var only node.Name
 	at := Location{p.dir, p.name}
 	err := p.rely(t, nil, func() (err error) {

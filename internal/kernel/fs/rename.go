@@ -86,7 +86,6 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 			return p.renameMountPoint(t, to, flags)
 		}
 	}
-	tellHostFiles(t.Node, p.dir.Volume)
 	what := move{
 		From: place{Dir: p.dir, Name: p.name}, To: place{Dir: to.dir, Name: to.name},
 		Flags: flags, FromDir: p.rest != "", ToDir: to.rest != "", OwnStake: p.caller.Mounts.hasStaked(p.dir, p.name),

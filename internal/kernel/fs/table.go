@@ -32,6 +32,8 @@ type Mount struct {
 	Path string
 	// Under is the top that Dir is beneath, if that is in the shared volume.
 	Under node.Name
+	// Point is the directory that it hides, if that is in a live folder. The host can move such a one, and the mount goes with it.
+	Point node.Name
 }
 
 // FixedMountPoints are the directories that the tree of a job's own root must have, beside those of its folders.
@@ -52,6 +54,30 @@ func (m *Mounts) at(dir Ref, name string) Node {
 		}
 	}
 	return Node{}
+}
+
+// onPoint returns what is mounted on a directory of a live folder, wherever that is now, or else the directory.
+func (m *Mounts) onPoint(dir Node) Node {
+	for i := range m.all() {
+		if mount := &m.List[i]; mount.Point == dir.Inode && mount.Dir.Volume == dir.Volume {
+			return directory(mount.Top)
+		}
+	}
+	return dir
+}
+
+// hasMovedFrom reports whether the host has moved the mount at a name to another. It may return ErrWait.
+func (m *Mounts) hasMovedFrom(t *node.Task, ask *node.Ask, dir Ref, name string) (bool, error) {
+	mount := m.List[slices.IndexFunc(m.List, func(mount Mount) bool { return mount.Name == name && mount.Dir == dir })]
+	if mount.Point == (node.Name{}) {
+		return false, nil
+	}
+	up, err := part.Of(t.Node).lookupWritable(t, ask, Ref{dir.Volume, mount.Point}, "..", wantName)
+	if err == node.ErrWait {
+		return false, err
+	}
+	// One that has been removed, or has left the folder, keeps its name covered.
+	return err == nil && up.exists() && (up.Inode != dir.Inode || up.Target != name), nil
 }
 
 // covers is asked at every name of every walk, so for a plain job it is one comparison.
@@ -131,6 +157,7 @@ type Mounting struct {
 	path    *Path
 	staking node.Round
 	way     way
+	point   Ref
 }
 
 // Step mounts a volume at a clean, absolute path. It calls volume only when it is going to succeed.
@@ -139,14 +166,17 @@ func (m *Mounting) Step(t *node.Task, ctx Context, at string, volume func() Volu
 	if err == node.ErrWait {
 		return err
 	}
-	p, under := m.path, m.way.top
+	p, under, point := m.path, m.way.top, m.point
 	if *m = (Mounting{}); err != nil {
 		return err
 	}
 	if p.namesNoEntry() {
 		return abi.EINVAL
 	}
-	mount := Mount{p.dir, p.name, volume().root(), at, under}
+	mount := Mount{Dir: p.dir, Name: p.name, Top: volume().root(), Path: at, Under: under}
+	if p.dir.Volume.Kind == Live && point.Volume == p.dir.Volume {
+		mount.Point = point.Inode
+	}
 	table := ctx.Mounts
 	// The latest of those at one name is found first.
 	table.List = slices.Insert(table.List, 0, mount)
@@ -175,6 +205,7 @@ func (m *Mounting) reach(t *node.Task, ctx Context, at string) error {
 	if m.path == nil {
 		m.path = new(NewPath(Caller{Context: ctx}, abi.AT_FDCWD, at, 0))
 	}
-	_, err := m.path.Directory(t)
+	var err error
+	m.point, err = m.path.Directory(t)
 	return err
 }

@@ -83,6 +83,7 @@ type progress struct {
 	homeKnows   bool // all that the call has changed, so it needs none
 	stamps      [2]node.Ask
 	linking     *linking
+	heldOpen    *heldOpen
 	refused     error // a link, which only looks at the new name now
 	second      node.Ask
 	round       node.Round

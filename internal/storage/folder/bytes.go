@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
 )
@@ -20,17 +21,21 @@ func (a *attempt) changeBytes() error {
 	p, err := a.locate(a.File.Path)
 	defer p.close()
 	fd, held := a.handles.get(a.File.Handle)
-	if !held && a.File.Path == "" { // its Hold may be yet to come
-		fd, held = a.findDeparted(a.expected(a.File).ID)
-	}
 	var f file
+	if held && a.isExpected(a.File, p.found) { // its name may go at any moment
+		if err = a.guard.checkChange(p.dir, p.name, p.found); err == nil {
+			f, err = a.open(p)
+		}
+	}
 	switch {
+	case f.exists():
 	case held && (err == unix.ESTALE || err == unix.EACCES || err == nil && !a.isExpected(a.File, p.found)):
 		// The host has moved or removed a file that the job has open.
 		p = place{}
 		f, err = a.systems.duplicate(fd)
 	case a.File.Path == "":
 		a.result.Problem = fmt.Sprintf("the job wrote to a file in %s that the host had removed or moved away, so those bytes are in no file", a.hostPath("."))
+		a.result.Refusal = abi.EIO
 		return nil
 	case err != nil:
 	case p.found.exists():

@@ -1,51 +1,62 @@
 package folder
 
 import (
-	"os"
+	"strconv"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-func TestAHoldThatComesAfterTheHostsRemoval(t *testing.T) {
-	for name, c := range map[string]struct {
-		// A program opens the file before or after the watch begins. The later one closes it before the Hold.
-		early, late bool
-		script      string
-		held, lost  bool
-	}{
-		"it is still open":          {early: true, script: "rm a", held: true},
-		"it has been closed since":  {late: true, script: "rm a", held: true},
-		"it was written first":      {script: "echo 2 >>a; rm a", lost: true},
-		"an editor has replaced it": {script: "echo 2 >b; mv b a; echo 3 >>a"},
-		"an editor has made it new": {script: "mv a a~; echo 2 >a; rm a~"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := serving(t, "echo 1 >a")
-			open := func(wanted bool) (f *os.File) {
-				if wanted {
-					var err error
-					f, err = os.Open(g.dir + "/a")
-					g.check(err)
-				}
-				return f
-			}
-			defer open(c.early).Close()
+// hold returns why the server does not hold a file, or 0.
+func (g *gateway) hold(target foldermsg.Target) abi.Errno {
+	g.Helper()
+	for _, unheld := range ask[foldermsg.Held](g, foldermsg.Hold{Question: 1, Open: []foldermsg.Target{target}}).Unheld {
+		return unheld.Errno
+	}
+	return 0
+}
+
+func (g *gateway) locate(m foldermsg.Locate) foldermsg.Located {
+	g.Helper()
+	m.Question = 1
+	return ask[foldermsg.Located](g, m)
+}
+
+// The open then starts again, so no guest has a file that the server cannot reach.
+func TestAHoldThatComesAfterTheFileHasLeftIsRefused(t *testing.T) {
+	for _, script := range []string{"rm a", "mv a d", "mv a ..", "echo 2 >b; mv b a; echo 3 >>a", "mv a a~; echo 2 >a; rm a~"} {
+		t.Run(script, func(t *testing.T) {
+			g := serving(t, "mkdir d; echo 1 >a")
 			g.list(".")
-			target, late := g.target("a"), open(c.late)
-			g.news()
-			g.host(c.script)
-			late.Close()
-			target.Path = ""
-			lost := len(ask[foldermsg.Held](g, foldermsg.Hold{Question: 1, Open: []foldermsg.Target{target}}).Lost) > 0
-			found := ask[foldermsg.Located](g, foldermsg.Locate{Question: 1, File: target.Handle})
-			if c.lost && found.Version.Size == 4 { // the server has looked between the write and the removal
-				c.held, c.lost = true, false
-			}
-			expect(t, "lost", lost, c.lost)
-			if c.held {
-				expect(t, "the error", found.Errno, 0)
+			target := g.target("a")
+			g.host("ln a ../other; " + script)                    // so that no new file gets its number
+			if refusal := g.hold(target); refusal != abi.ESTALE { // or else it has seen the new link, and kept that version
+				expect(t, "the refusal", refusal, 0)
+				expect(t, "the file that is held", g.locate(foldermsg.Locate{File: target.Handle}).Stat.ID, target.Seen.ID)
 			}
 		})
 	}
+}
+
+func TestAFileThatAnOpenMakesIsHeldFromTheStart(t *testing.T) {
+	g := serving(t, "mkdir d")
+	first := g.creating("a", unix.S_IFREG|0o644)
+	first.Awaited = true
+	g.succeed(first)
+	g.host("mv a d")
+	for i := range descriptorShare() { // more than it keeps for being lately written
+		g.succeed(g.creating("d/"+strconv.Itoa(i), unix.S_IFREG|0o644))
+	}
+	expect(t, "its path", g.locate(foldermsg.Locate{File: first.File.Handle}).Path, "d/a")
+}
+
+func TestAFileThatNoServerHeldIsSearchedFor(t *testing.T) {
+	g := serving(t, "mkdir -p d/e; echo 1 >a; echo 2 >b")
+	moved, removed := g.target("a"), g.target("b")
+	g.host("mv a d/e/c; rm b")
+	expect(t, "the path", g.locate(foldermsg.Locate{File: moved.Handle, ID: moved.Seen.ID}).Path, "d/e/c")
+	expect(t, "the error", g.locate(foldermsg.Locate{File: removed.Handle, ID: removed.Seen.ID}).Errno, abi.ESTALE)
 }

@@ -76,7 +76,7 @@ func (s *server) answerFetch(ctx context.Context, q foldermsg.Fetch, r *reading)
 		answer.Note = fmt.Sprintf("%s could not be read for the job: %v", s.hostPath(q.File.Path), err)
 	}
 	answer.Errno = errnoOf(err)
-	return s.send(ctx, answer)
+	return cmp.Or(s.noteRestless(ctx), s.send(ctx, answer))
 }
 
 // largeFile is the size beyond which a file is copied while the server goes on with other jobs' work. So is any file of a

@@ -9,12 +9,14 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// descriptorShare is how many descriptors a server may keep for one purpose.
-var descriptorShare = sync.OnceValue(func() int {
+var descriptorLimit = sync.OnceValue(func() int {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // it cannot fail
-	return int(max(4, min(limit.Cur/32, 1024)))
+	return int(min(limit.Cur, 1<<30))
 })
+
+// descriptorShare is how many descriptors a server may keep for one purpose, other than the files that guests have open.
+func descriptorShare() int { return max(4, min(descriptorLimit()/32, 1024)) }
 
 // handles keeps descriptors of the files that were lately written, so that later writes follow a file that the host moves.
 // Those that guests have open are kept apart, and do not age.
@@ -24,9 +26,8 @@ type handles struct {
 	// mapped counts those of open that guests have mapped.
 	mapped map[foldermsg.FileID]int
 	// These are as in departed.go.
-	departures departures
-	reported   generations[foldermsg.FileID]
-	agedAt     time.Time
+	reported generations[foldermsg.FileID]
+	agedAt   time.Time
 }
 
 // A heldFile is one that a guest has open.
@@ -35,9 +36,9 @@ type heldFile struct {
 	id              foldermsg.FileID
 	regular, mapped bool
 	// These are as reportNameless has last found it.
-	version  foldermsg.Version
-	nameless bool
-	users    foldermsg.Users
+	version           foldermsg.Version
+	nameless, removed bool
+	users             foldermsg.Users
 }
 
 func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {
@@ -53,7 +54,6 @@ func (h *handles) close() {
 	}
 	h.generations.close()
 	h.reported.close()
-	h.departures = departures{}
 }
 
 // generations has two of descriptors, and closes the older one when the newer is full.

@@ -12,7 +12,7 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// hold keeps descriptors of the files that guests have open. One that cannot be had is only found by its path.
+// hold keeps descriptors of the files that guests have open, or are opening.
 func (s *server) hold(m foldermsg.Hold) {
 	if m.Relocked {
 		s.dropLocks(isInherited)
@@ -24,31 +24,41 @@ func (s *server) hold(m foldermsg.Hold) {
 	for _, target := range m.Open {
 		f, _, err := s.findOpened(target)
 		if err == nil {
-			s.handles.hold(target.Handle, f, slices.Contains(m.Mapped, target.Handle))
+			err = s.handles.hold(target.Handle, f, slices.Contains(m.Mapped, target.Handle))
 			f.close()
-		} else if s.handles.departures.isUnseen(s.expected(target).ID) {
-			answer.Lost = append(answer.Lost, target.Handle)
+		}
+		if _, diverted := s.ledger.diverted[target.Handle]; err != nil && !diverted { // the chip's version of that is not in the folder
+			answer.Unheld = append(answer.Unheld, foldermsg.Unheld{File: target.Handle, Errno: errnoOf(err)})
 		}
 	}
 	s.sendLater(answer)
 }
 
-func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) {
+// checkRoom fails as Linux does when its table of open files is full.
+func (h *handles) checkRoom() error {
+	if len(h.open) >= descriptorLimit()/2 {
+		return unix.ENFILE
+	}
+	return nil
+}
+
+func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 	h.release(handle)
-	if len(h.open) >= 8*descriptorShare() {
-		return
+	if err := h.checkRoom(); err != nil {
+		return err
 	}
 	if h.open == nil {
 		h.open, h.mapped = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}
 	}
 	fd, err := duplicate(f.fd)
 	if err != nil {
-		return
+		return err
 	}
 	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped}
 	if mapped {
 		h.mapped[f.id]++
 	}
+	return nil
 }
 
 func (h *handles) release(handle foldermsg.Handle) {
@@ -83,31 +93,36 @@ func (s *server) probe(ctx context.Context, m foldermsg.Probe) error {
 
 // trace answers a Locate.
 func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
+	answer := foldermsg.Located{Question: m.Question}
 	f, _, err := s.find(foldermsg.Target{Handle: m.File})
-	if err != nil && m.Dir != (foldermsg.FileID{}) {
-		return s.send(ctx, foldermsg.Located{Question: m.Question, Path: s.searchDir(m.Dir)})
-	} else if err != nil {
-		return s.send(ctx, foldermsg.Located{Question: m.Question, Errno: abi.ESTALE})
+	if err == nil {
+		answer.Path, _ = s.presentPath(f)
+		answer.Stat, err = s.describe(f.fd, "", f.status)
+		f.close()
+	} else if m.ID != (foldermsg.FileID{}) {
+		if answer.Path = s.search(m); answer.Path != "" {
+			err = nil
+		}
 	}
-	defer f.close()
-	return s.send(ctx, foldermsg.Located{Question: m.Question, Path: s.presentPath(f), Version: s.versionOf(f.status)})
+	answer.Errno = errnoOf(err)
+	return s.send(ctx, answer)
 }
 
 // presentPath is where Linux says that an open file is now, or "" if that is not in the folder.
-func (s *server) presentPath(f file) string {
+func (s *server) presentPath(f file) (string, event) {
 	top, errTop := os.Readlink(pathOf(s.top.fd))
 	whole, errFile := os.Readlink(pathOf(f.fd))
 	path, errRel := filepath.Rel(top, whole)
 	if errTop != nil || errFile != nil || errRel != nil || !filepath.IsLocal(path) {
-		return ""
+		return "", event{}
 	}
 	p, err := s.locate(path)
 	if err != nil {
-		return ""
+		return "", event{}
 	}
 	defer p.close()
 	if p.found.id != f.id { // it has been removed
-		return ""
+		return "", event{}
 	}
-	return path
+	return path, s.nameOf(p)
 }

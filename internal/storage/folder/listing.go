@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -25,6 +26,8 @@ type directory struct {
 	asked map[string]bool
 	// linked has the names of its files that have other names, through which they can change with no event here.
 	linked map[string]bool
+	// unwatched has those of its other regular files that have no watch of their own: see links.go.
+	unwatched map[string]bool
 	// subdirs has the names of its directories. Their times change with no event here.
 	subdirs map[string]bool
 	// unfetched has the files whose bytes a server that fetches ahead has yet to give.
@@ -33,6 +36,8 @@ type directory struct {
 	covered bool
 	// lost says that it could not be read after an event, so that any of its names may have changed.
 	lost bool
+	// disowned says that the chip has been told so since its last List.
+	disowned bool
 }
 
 // A summary is enough of a Stat to tell whether the chip must be sent a new one. All else moves the ctime when it changes.
@@ -46,6 +51,8 @@ func (s *server) summarize(st status) summary {
 	return summary{s.chipID(st), s.versionOf(st), st.mode, st.links}
 }
 
+func (s summary) isSingle() bool { return s.mode&unix.S_IFMT == unix.S_IFREG && s.links == 1 }
+
 func summaryOf(st foldermsg.Stat) summary { return summary{st.ID, st.Version, st.Mode, st.Links} }
 
 // track returns the record of an open directory, and watches it. The watch comes before any reading, so no change falls between the two.
@@ -53,7 +60,7 @@ func (s *server) track(dir file, path string) *directory {
 	id := s.chipID(dir.status)
 	d := s.dirs[id]
 	if d == nil {
-		d = &directory{id: id, hostID: dir.id, path: path, told: map[string]summary{}, linked: map[string]bool{}, subdirs: map[string]bool{}}
+		d = &directory{id: id, hostID: dir.id, path: path, told: map[string]summary{}, linked: map[string]bool{}, unwatched: map[string]bool{}, subdirs: map[string]bool{}}
 		s.dirs[id] = d
 		s.paths[dir.id]++
 	}
@@ -79,8 +86,12 @@ func (s *server) relocate(d *directory, to string) {
 
 // remember notes what the chip takes to be at a name.
 func (s *server) remember(d *directory, name string, told summary) {
+	was := d.told[name]
+	watched := was.isSingle() && was.id == told.id && !d.unwatched[name]
 	d.forget(name)
-	d.told[name] = told
+	if d.told[name] = told; told.isSingle() && !watched {
+		d.unwatched[name] = true
+	}
 	if told.mode&unix.S_IFMT == unix.S_IFDIR {
 		d.subdirs[name] = true
 	}
@@ -103,6 +114,7 @@ func (d *directory) forget(name string) {
 	delete(d.told, name)
 	delete(d.subdirs, name)
 	delete(d.linked, name)
+	delete(d.unwatched, name)
 }
 
 // list answers a List.
@@ -116,7 +128,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	}
 	defer dir.close()
 	d := s.track(dir, m.Path)
-	s.inUse[d.id], s.linking[d] = d, true
+	s.inUse[d.id], s.linking[d], d.disowned = d, true, false
 	if err := s.noteAsked(ctx, d, m.Names); err != nil {
 		return err
 	} else if len(m.Names) == 0 {
@@ -133,7 +145,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	listing.Question = m.Question
 	s.addPrograms(listing)
 	s.addSmallContents(ctx, []foldermsg.Listing{listing})
-	return s.sendListing(ctx, listing)
+	return cmp.Or(s.noteRestless(ctx), s.sendListing(ctx, listing))
 }
 
 // openKnown is openDir, and fails with ESTALE if the path leads to another directory.
@@ -191,13 +203,13 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 	if l.Whole {
 		d.told, d.whole = make(map[string]summary, len(l.Entries)), true
 		clear(d.linked)
+		clear(d.unwatched)
 		clear(d.subdirs)
 	}
 	if everyName {
 		d.lost = false
 		for name := range d.told {
 			if _, there := slices.BinarySearch(names, name); !there {
-				s.handles.departures.note(d, name, false)
 				l.Gone = append(l.Gone, name)
 			}
 		}
@@ -219,9 +231,6 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 		return e, false, unix.EINVAL
 	}
 	st, err := s.systems.stat(dir.fd, name)
-	if d.told[name].id != s.chipID(st) {
-		s.handles.departures.note(d, name, false)
-	}
 	if err != nil {
 		return e, false, err
 	}
@@ -229,21 +238,20 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 		return e, false, unix.ENOENT
 	}
 	if st.isRegular() && st.size() <= sc.rereadUpTo {
+		// One file's error is not its directory's. It is fetched anew, and only a job that wants it gets the error.
 		if err := s.reread(place{dir: dir, name: name, found: st}); err != nil {
-			return e, false, err
+			s.copies[st.id] = fileCopy{version: st.version, silentChanges: s.copies[st.id].silentChanges + 1}
 		}
 	}
 	if sc.rereadUpTo == anySize {
 		s.restoreCopy(place{dir: dir, name: name, found: st})
 	}
 	if !sc.all && d.told[name] == s.summarize(st) {
-		s.handles.departures.noteSeen(s.chipID(st))
 		return e, false, nil
 	}
 	if st.isRegular() && (d.whole || len(sc.names) > 0) && d.told[name] != s.summarize(st) && s.keepReported(place{dir: dir, name: name, found: st}) == unix.ESTALE {
 		return s.compareName(d, dir, name, sc)
 	}
-	s.handles.departures.noteSeen(s.chipID(st))
 	e.Name = name
 	e.Stat, err = s.describe(dir.fd, name, st)
 	if st.isRegular() && s.guard.checkChange(dir, name, st) != nil { // so that the job's open fails, and not a later write

@@ -156,6 +156,13 @@ func (a *attempt) create(p place) error {
 			return err
 		}
 	}
+	holds := a.Awaited && kind == unix.S_IFREG // for the open that makes it
+	if holds {
+		if err := a.handles.checkRoom(); err != nil {
+			return err
+		}
+	}
+	var f file
 	marked := there && a.winnerOf(p.found) == jobWon
 	if !there {
 		mode := a.Mode &^ setID
@@ -166,17 +173,18 @@ func (a *attempt) create(p place) error {
 		if err := a.record(); err != nil {
 			return err
 		}
-		if err := makeNode(p.dir.fd, p.name, mode, a.LinkTarget); err == unix.EEXIST && !a.Awaited {
+		if f, err = a.makeOpen(p, mode); err == unix.EEXIST && !a.Awaited {
 			if p.found, err = a.systems.stat(p.dir.fd, p.name); err == nil || err == unix.ENOENT { // the host has come since the look
 				return a.create(p)
 			}
 			return err
 		} else if err != nil {
 			return err
+		} else if !f.exists() { // it has been made all the same
+			a.recall(a.Change)
+			return nil
 		}
-	}
-	f, err := a.systems.open(p.dir.fd, p.name)
-	if err != nil {
+	} else if f, err = a.systems.open(p.dir.fd, p.name); err != nil {
 		return err
 	}
 	defer f.close()
@@ -200,7 +208,9 @@ func (a *attempt) create(p place) error {
 	a.leave(a.nameOf(p), now, !now.isRegular() || now.size() == 0, now.mode == a.Mode)
 	a.dirty.add(f)
 	if f.isRegular() {
-		a.handles.keep(a.File.Handle, f)
+		if a.handles.keep(a.File.Handle, f); holds {
+			_ = a.handles.hold(a.File.Handle, f, false) // or else the Hold that follows takes the descriptor that was kept
+		}
 	} else if f.isDir() {
 		d := a.track(f, p.path)
 		d.told, d.whole, d.own, a.inUse[d.id] = map[string]summary{}, true, a.summarize(now), d
@@ -224,10 +234,39 @@ func (a *attempt) isCreated(p place) (bool, error) {
 	return true, nil
 }
 
+// makeOpen makes the file of a Create, and opens it. It returns no file if the host has taken that away at once, which
+// cannot happen to a regular one.
+func (a *attempt) makeOpen(p place, mode uint32) (file, error) {
+	if mode&unix.S_IFMT != unix.S_IFREG {
+		if err := makeNode(p.dir.fd, p.name, mode, a.LinkTarget); err != nil {
+			return file{}, err
+		}
+		f, err := a.systems.open(p.dir.fd, p.name)
+		if err == unix.ENOENT {
+			return file{}, nil
+		}
+		return f, err
+	}
+	made, err := makeRegular(p.dir.fd, p.name, mode)
+	if err != nil {
+		return file{}, err
+	}
+	defer unix.Close(made)
+	fd, err := retryFor(func() (int, error) { return unix.Open(pathOf(made), unix.O_PATH|unix.O_CLOEXEC, 0) })
+	if err != nil {
+		return file{}, err
+	}
+	return a.systems.adopt(fd)
+}
+
+func makeRegular(dir int, name string, mode uint32) (fd int, _ error) {
+	return openAt(dir, name, unix.O_RDONLY|unix.O_CREAT|unix.O_EXCL, mode&^unix.S_IFMT)
+}
+
 func makeNode(dir int, name string, mode uint32, target string) error {
 	switch perm := mode &^ unix.S_IFMT; mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		fd, err := openAt(dir, name, unix.O_RDONLY|unix.O_CREAT|unix.O_EXCL, perm)
+		fd, err := makeRegular(dir, name, mode)
 		if err != nil {
 			return err
 		}

@@ -75,7 +75,7 @@ func (s *server) fetchNeighbours(ctx context.Context, questions []foldermsg.Fetc
 	bare := len(listings)
 	listings = append(listings, s.lookAt(looks)...)
 	_ = s.addContents(ctx, listings[bare:], neighbourSize) // a job that wants one of them gets the error
-	return s.sendListings(ctx, listings)
+	return cmp.Or(s.noteRestless(ctx), s.sendListings(ctx, listings))
 }
 
 // listSmall returns nil unless a directory is still unknown to the chip, and cheap to list. The caller must send the listing.

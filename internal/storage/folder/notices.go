@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -32,10 +33,38 @@ func (s *server) report(ctx context.Context, looks []look) error {
 	}
 	s.noteFirstNames(listings)
 	s.addSmallContents(ctx, listings)
+	s.addStories(listings)
 	for i := range len(listings) - 1 {
 		listings[i].WithNext = true
 	}
-	return s.sendListings(ctx, listings)
+	if len(listings) > 0 && len(looks) > 0 {
+		if err := s.noteRestless(ctx); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(s.sendListings(ctx, listings), s.noteRest(ctx))
+}
+
+// addStories uses up those of the events that have been taken.
+func (s *server) addStories(listings []foldermsg.Listing) {
+	for i := range listings {
+		l := &listings[i]
+		add := func(name string) {
+			if story := s.stories[event{l.Dir, name}]; story != 0 {
+				if l.Stories == nil {
+					l.Stories = map[string]foldermsg.Story{}
+				}
+				l.Stories[name] = story
+			}
+		}
+		for _, e := range l.Entries {
+			add(e.Name)
+		}
+		for _, name := range l.Gone {
+			add(name)
+		}
+	}
+	clear(s.stories)
 }
 
 // noteFirstNames finds the files in use to which the host has given a second name. No event tells of that at the first.
@@ -61,6 +90,8 @@ func (s *server) noteFirstNames(listings []foldermsg.Listing) {
 }
 
 // lookAt returns the differences that some looks find, in their order. The caller must send them.
+//
+// Invariant: a look that fails is reported too, so that the chip lists the directory again before any job uses it.
 func (s *server) lookAt(looks []look) (listings []foldermsg.Listing) {
 	// A directory that has been moved is found again only by the look at its new parent, which may come later. Hence two passes.
 	for pass := 0; pass < 2; pass++ {
@@ -73,10 +104,10 @@ func (s *server) lookAt(looks []look) (listings []foldermsg.Listing) {
 			case err != nil && s.folder.Sparse:
 				listings = append(listings, s.giveUp(l.dir))
 			case err != nil:
-				if err != unix.ESTALE && !l.dir.lost {
+				if !l.dir.disowned {
 					listings = append(listings, foldermsg.Listing{Dir: l.dir.id, Errno: errnoOf(err)})
 				}
-				l.dir.lost = true
+				l.dir.lost, l.dir.disowned = true, true
 			case changed:
 				listings = append(listings, listing)
 			}
@@ -92,6 +123,9 @@ func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error
 		return foldermsg.Listing{}, false, err
 	}
 	defer dir.close()
+	if l.names == nil || l.dir.lost { // its watch may have gone with an earlier directory that had the same id
+		s.track(dir, l.dir.path)
+	}
 	if !l.dir.whole && s.folder.Sparse {
 		l.names, l.dir.lost = l.dir.knownAmong(l.names), false
 	} else if !l.dir.whole { // the user may have no right to read it
@@ -113,10 +147,10 @@ func (s *server) reportEvents(ctx context.Context) error { return s.report(ctx, 
 // eventLooks takes the events until now, and returns where to look for them.
 func (s *server) eventLooks() []look {
 	s.noteMounts()
-	events, written, overflowed := s.watcher.take()
-	for e, is := range written {
-		if d := s.dirs[e.dir]; d != nil && is {
-			s.handles.departures.note(d, e.name, true)
+	events, unwatched, overflowed := s.watcher.take(s.stories)
+	for _, e := range unwatched { // on overlayfs another file may have its id
+		if d := s.dirs[e.dir]; d != nil && d.told[e.name].isSingle() {
+			d.unwatched[e.name] = true
 		}
 	}
 	var looks []look
@@ -270,7 +304,6 @@ func (s *server) reportUnwatched(ctx context.Context, looks ...look) error {
 	if err := s.ageReported(ctx); err != nil {
 		return err
 	}
-	s.keepOpened()
 	return s.reportNameless(ctx)
 }
 
@@ -285,8 +318,10 @@ func (s *server) unwatchedSubdirs(d *directory) (names []string) {
 
 // check answers a Check.
 func (s *server) check(ctx context.Context, m foldermsg.Check) error {
-	if err := s.reportUnwatched(ctx, append(s.looksAt(m.Names), s.mappable()...)...); err != nil {
-		return err
+	if !m.Brief {
+		if err := s.reportUnwatched(ctx, slices.Concat(s.looksAt(m.Names), s.mappable(), s.unwatchedFiles(allFiles))...); err != nil {
+			return err
+		}
 	}
 	answer, err := s.describeTop()
 	answer.Question, answer.Errno = m.Question, errnoOf(err)

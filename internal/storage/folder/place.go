@@ -133,8 +133,10 @@ func (s *server) find(t foldermsg.Target) (file, event, error) {
 	p, err := s.locate(t.Path)
 	defer p.close()
 	if s.isExpected(t, p.found) {
-		f, err := s.open(p)
-		return f, s.nameOf(p), err
+		var f file
+		if f, err = s.open(p); err != unix.ESTALE {
+			return f, s.nameOf(p), err
+		}
 	}
 	if fd, held := s.handles.get(t.Handle); held {
 		f, err := s.systems.duplicate(fd)

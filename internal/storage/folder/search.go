@@ -9,26 +9,41 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// searchDir returns the path of a directory in the folder, or "". It is for one that the host has moved before the server could
-// be told to hold it. It may read every directory, the shallow ones first, but looks at no other file.
-func (s *server) searchDir(id foldermsg.FileID) string {
+// search returns the path of a file in the folder, or "". It is for one that the host has moved while no server held it.
+// It may read every directory, the shallow ones first.
+func (s *server) search(m foldermsg.Locate) string {
+	if found, _ := s.searchIn(m.Near, m); found != "" || s.folder.Sparse && !m.IsDir {
+		return found
+	}
 	for queue := []string{"."}; len(queue) > 0; queue = queue[1:] {
-		dir, err := s.openDir(queue[0])
-		if err != nil {
-			continue // a job could not reach what is beneath it either
+		found, below := s.searchIn(queue[0], m)
+		if found != "" {
+			return found
 		}
-		if s.chipID(dir.status) == id {
-			dir.close()
-			return queue[0]
-		}
-		for _, e := range readEntries(dir) {
-			if e.IsDir() {
-				queue = append(queue, path.Join(queue[0], e.Name()))
-			}
-		}
-		dir.close()
+		queue = append(queue, below...)
 	}
 	return ""
+}
+
+// searchIn searches one directory, and returns the paths of those in it.
+func (s *server) searchIn(at string, m foldermsg.Locate) (found string, below []string) {
+	dir, err := s.openDir(at)
+	if err != nil {
+		return "", nil // a job could not reach what is beneath it either
+	}
+	defer dir.close()
+	for _, e := range readEntries(dir) {
+		if e.IsDir() {
+			below = append(below, path.Join(at, e.Name()))
+		}
+		if e.IsDir() != m.IsDir {
+			continue
+		}
+		if st, err := s.systems.stat(dir.fd, e.Name()); err == nil && s.chipID(st) == m.ID {
+			return path.Join(at, e.Name()), nil
+		}
+	}
+	return "", below
 }
 
 // readEntries returns those that can be read.

@@ -109,6 +109,9 @@ type session struct {
 	// layered has the names of the files that were fetched from overlayfs, which were last looked at at sweptAt.
 	layered map[*directory]map[string]bool
 	sweptAt time.Time
+	// restless is as the chip was last told, and stories are for the report that is being made.
+	restless map[foldermsg.FileID]bool
+	stories  map[event]foldermsg.Story
 	// diverged says that the chip has changes which the host has refused.
 	diverged bool
 
@@ -157,7 +160,7 @@ func (s *server) run(ctx context.Context) error {
 		s.session = &session{
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1),
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{}, layered: map[*directory]map[string]bool{},
-			mounts: newMountTable(), paths: map[foldermsg.FileID]int{},
+			mounts: newMountTable(), paths: map[foldermsg.FileID]int{}, restless: map[foldermsg.FileID]bool{}, stories: map[event]foldermsg.Story{},
 			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
 		}
@@ -312,7 +315,7 @@ func (s *server) poll(ctx context.Context) error {
 		return err
 	}
 	if time.Since(s.sweptAt) > time.Second {
-		return s.reportUnwatched(ctx, s.mappable()...)
+		return s.reportUnwatched(ctx, append(s.mappable(), s.unwatchedFiles(sweepFiles)...)...)
 	}
 	return s.reportUnwatched(ctx)
 }
@@ -382,10 +385,10 @@ func (s *server) serve(ctx context.Context, request any) error {
 	if err := s.endRest(); err != nil {
 		return err
 	}
-	switch request.(type) {
-	case foldermsg.Check, foldermsg.Change: // each job begins with a Check
+	check, isCheck := request.(foldermsg.Check)
+	if _, isChange := request.(foldermsg.Change); isChange || isCheck && !check.Brief { // each job begins with a Check
 		s.idle = false
-	default: // one that an ended job has left behind is followed by no other Idle
+	} else { // one that an ended job has left behind is followed by no other Idle
 		defer s.rest()
 	}
 	if c, isChange := request.(foldermsg.Change); !isChange || c.Awaited { // or else the events can gather

@@ -136,9 +136,7 @@ func (a *attempt) watchUsers(t foldermsg.Target, p place) (after func()) {
 				return
 			}
 			f.status = now
-			if look(); a.result.Users == foldermsg.SomeUsers { // a guest may have opened it a moment ago
-				a.handles.reported.keep(a.chipID(now), f)
-			}
+			look()
 		}
 		if held != nil {
 			held.users = a.result.Users

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"os"
@@ -29,12 +30,14 @@ type watcher struct {
 
 	mu      sync.Mutex
 	dirs    map[int32]foldermsg.FileID // by watch
+	files   map[int32]event            // likewise
 	pending map[event]int              // the rank of each one's latest occurrence
 	count   int                        // of all events so far
 	// opens counts how often each file is open, and so may be mapped. It is not exact, since Linux merges equal events.
 	opens map[event]int
-	// written says of a pending name whether the file that had it at first was written there.
-	written    map[event]bool
+	// stories are those of the pending names, and unwatched the names whose files' own watches have ended.
+	stories    map[event]foldermsg.Story
+	unwatched  []event
 	overflowed bool
 	buf        []byte
 }
@@ -49,7 +52,8 @@ type event struct {
 const mostEvents = 1 << 16
 
 func newWatcher() *watcher {
-	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}, opens: map[event]int{}, written: map[event]bool{}}
+	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}, opens: map[event]int{}}
+	w.files, w.stories = map[int32]event{}, map[event]foldermsg.Story{}
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return w
@@ -63,6 +67,10 @@ func (w *watcher) close() {
 	if w.file != nil {
 		w.file.Close()
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	fileWatches.Add(-int64(len(w.files)))
+	clear(w.files)
 }
 
 // add watches an open directory, and reports whether it could.
@@ -148,8 +156,8 @@ func (w *watcher) openFiles(most int) []event {
 }
 
 // take returns the events of all that has happened until now, each once, in the order of their latest occurrences.
-// overflowed says that some are missing.
-func (w *watcher) take() (events []event, written map[event]bool, overflowed bool) {
+// overflowed says that some are missing. It adds their stories to some earlier ones.
+func (w *watcher) take(stories map[event]foldermsg.Story) (events, unwatched []event, overflowed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.file != nil {
@@ -158,10 +166,42 @@ func (w *watcher) take() (events []event, written map[event]bool, overflowed boo
 	if len(w.pending) > 0 {
 		events = slices.SortedFunc(maps.Keys(w.pending), func(a, b event) int { return w.pending[a] - w.pending[b] })
 		w.pending = map[event]int{}
-		written, w.written = w.written, map[event]bool{}
 	}
-	overflowed, w.overflowed = w.overflowed, false
-	return events, written, overflowed
+	for e, story := range w.stories {
+		stories[e] = continued(stories[e], story)
+	}
+	clear(w.stories)
+	unwatched, overflowed, w.unwatched, w.overflowed = w.unwatched, w.overflowed, nil, false
+	return events, unwatched, overflowed
+}
+
+// peek returns the events that take would, in any order, and leaves them pending.
+func (w *watcher) peek() (events []event, overflowed bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.file != nil {
+		w.readLocked()
+		w.signalLocked()
+	}
+	return slices.Collect(maps.Keys(w.pending)), w.overflowed
+}
+
+// continued keeps how a name first lost a file, and how it last got one.
+func continued(story, next foldermsg.Story) foldermsg.Story {
+	return cmp.Or(story&^foldermsg.MovedIn, next&^foldermsg.MovedIn) | next&foldermsg.MovedIn
+}
+
+// storyOf is for an event of a directory's watch. It reports false if that has changed no name.
+func storyOf(mask uint32) (foldermsg.Story, bool) {
+	switch {
+	case mask&unix.IN_MOVED_FROM != 0:
+		return foldermsg.MovedOut, true
+	case mask&unix.IN_DELETE != 0:
+		return foldermsg.Removed, true
+	case mask&unix.IN_MOVED_TO != 0:
+		return foldermsg.MovedIn, true
+	}
+	return 0, mask&unix.IN_CREATE != 0
 }
 
 func (w *watcher) readLocked() {
@@ -192,6 +232,7 @@ func (w *watcher) noteLocked(watch int32, mask uint32, name string) {
 	if mask&unix.IN_MOVED_FROM != 0 {
 		rank += 3 // after the next event, which is the arrival at the new name
 	}
+	w.noteFileLocked(watch, mask, rank)
 	dir, known := w.dirs[watch]
 	e := event{dir, name}
 	switch {
@@ -205,8 +246,8 @@ func (w *watcher) noteLocked(watch int32, mask uint32, name string) {
 	}
 	if known && !w.overflowed && mask&(unix.IN_OPEN|unix.IN_CLOSE_NOWRITE) == 0 {
 		w.pending[e] = rank
-		if _, decided := w.written[e]; !decided && mask&(unix.IN_MODIFY|unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE) != 0 {
-			w.written[e] = mask&unix.IN_MODIFY != 0
+		if story, is := storyOf(mask); is {
+			w.stories[e] = continued(w.stories[e], story)
 		}
 	}
 	if mask&unix.IN_IGNORED != 0 {

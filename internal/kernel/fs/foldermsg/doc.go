@@ -1,5 +1,5 @@
 // Package foldermsg is what a kernel and the server of a host's folder say to each other, through codec.
-// spec/folders is the model.
+// spec/folders is the model of its changes, and spec/opens that of open files.
 //
 // # Who talks to whom
 //
@@ -24,7 +24,7 @@
 //	Probed               <-    Probe
 //	Synced               <-    Sync
 //	Listing, Synced      ->    also unasked
-//	Written, Kept        ->    only unasked
+//	Written, Kept        ->    only unasked, as is Restless
 //	                     <-    Idle, when the last job has let go of the folder
 //
 // The server takes messages one at a time, and answers in their order. Only Synced, and the Fetched of a large file or in a Sparse folder, may come late.
@@ -42,12 +42,14 @@
 // When they differ from the host it sends a Listing of the differences, within 50 ms, in the order of the host's changes.
 // Those of one look are taken in together. It sends those
 // that it has been notified of before any answer that a guest waits for. It does not echo the chip's own changes. A name that has moved is
-// reported at its new place first.
+// reported at its new place first. If it cannot look at a directory, it says so by a Listing with an Errno, and the chip lists that
+// again before any job uses it. If the host never rests, so that no looks show one moment, it says where by Restless.
+// Differences are from what this server has told, so the chip asks for all of a directory that another folder has changed.
 //
 // Each job has a directory listed again when it first uses it, and the server then reads the directory, whatever its watch says.
 // Check comes before a job starts, and before it gets input or a signal. For Check, and after it has taken a Lock, the server reports all
 // that it has been notified of, and looks again at what no watch covers: directories that have none, or are on a file
-// system that others can change, files with several links, files that were lately fetched, and the locked file's directory.
+// system that others can change, files with several links or with no watch of their own, files that were lately fetched, and the locked file's directory.
 //
 // A Sparse folder is a whole machine's, for short jobs that die with their clients. Nothing of it is fetched ahead but a job's program, and a directory
 // is listed only for a job that reads it. Other Lists are by name. The server reports changes to each name that it has been asked
@@ -77,10 +79,10 @@
 //   - If either leaves the server with only a part of the chip's version, it sets Resend.
 //   - If it can keep nothing, it detaches, and its client fails. The changes stay on the chip.
 //
-// The server keeps descriptors of the files that it has lately made or written, or is told to Hold, by Handle.
-// So a file that the host renames or
-// removes, or whose mode forbids writing, takes the writes of a guest that has it open, as on Linux.
-// For a second it also keeps one of each new version that it reports, since a guest may be opening that.
+// The server keeps descriptors, by Handle, of the files that it has lately written, and of those that it is told to Hold.
+// A guest's open waits for Held, and starts again if that has ESTALE for it. An awaited Create of a regular file counts as its Hold.
+// So a file that the host renames or removes, or whose mode forbids writing, stays the file of a guest that has it open, as on Linux.
+// For a second the server also keeps one of each new version that it reports, so that an open can catch a file that is replaced all the time.
 // It never sets a set-id bit, other than the one that a directory has or inherits, and gives a Note instead.
 //
 // # Exactly once

@@ -8,7 +8,7 @@ import (
 
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
-		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{})
+		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{})
 }
 
 // An Account names one user, with one set of groups, on one machine. It is a hash of those.
@@ -146,11 +146,28 @@ type Listing struct {
 	Whole   bool
 	Entries []Entry // sorted by name
 	Gone    []string
+	// Stories has those of its names that the server has seen removed or moved.
+	Stories map[string]Story
 	// More says that the next message is a Listing with more Entries or Gone of this one.
 	More bool
 	// WithNext says that no guest may use a name of this directory until the next Listing has been taken in too. Neither was asked for.
 	WithNext bool
 }
+
+// A Story says how a name has come to differ. It serves only for the events of guests' watches.
+type Story uint8
+
+const (
+	// MovedOut and Removed say how it has lost the file that it had.
+	MovedOut Story = 1 << iota
+	Removed
+	// MovedIn says that a rename has brought the one that it has.
+	MovedIn
+)
+
+// Restless comes unasked, and replaces the last. The host has changed these directories since they were looked at, and what follows
+// may show later changes. So each call that uses one of their names must wait for a Check of its own.
+type Restless struct{ Dirs []FileID }
 
 // Fetch asks for the bytes of a regular file, in whatever version it has now.
 type Fetch struct {
@@ -184,32 +201,42 @@ type Hold struct {
 // Held answers Hold.
 type Held struct {
 	Question uint64
-	// Lost are those that the host has written and then taken away, before the server could see what it wrote.
-	Lost []Handle
+	Unheld   []Unheld
+}
+
+// An Unheld is one of Open that the server has no descriptor of. Errno is ESTALE if its Path leads to another file, or to none.
+type Unheld struct {
+	File  Handle
+	Errno abi.Errno
 }
 
 // Locate asks what has become of a file that is held.
 type Locate struct {
 	Question uint64
 	File     Handle
-	// Dir is its id, if it is a directory. A server that has no descriptor searches the folder for that.
-	Dir FileID
+	// A server that has no descriptor searches the folder for ID, unless that is zero.
+	ID    FileID
+	IsDir bool
+	// Near is the directory that had it, or "". In a Sparse folder no other is searched for a regular file.
+	Near string
 }
 
-// Located answers Locate. Errno is ESTALE if the server has no descriptor of the file, and has not searched.
+// Located answers Locate. Errno is ESTALE if the server has no descriptor of the file, and has not found it.
 type Located struct {
 	Question uint64
 	Errno    abi.Errno
 	// Path is empty if it is no longer in the folder.
-	Path    string
-	Version Version
+	Path string
+	Stat Stat
 }
 
-// Written comes unasked, when a file that is held and has no name in the folder may have other bytes, or other users.
+// Written comes unasked, when a file that is held has changed or has other users, and no Listing tells of it.
 type Written struct {
-	File    Handle
-	Version Version
-	Users   Users
+	File  Handle
+	Stat  Stat
+	Users Users
+	// InFolder says that it has a name in the folder, of which the chip has not been told.
+	InFolder bool
 }
 
 // Users says whether programs on the host use a file that has lost its last name.
@@ -277,6 +304,8 @@ type Check struct {
 	Question uint64
 	// Names, in a Sparse folder, are looked at again whatever their watches say.
 	Names []Name
+	// Brief asks only for what the server has been notified of.
+	Brief bool
 }
 
 // A Name is an entry of a directory.

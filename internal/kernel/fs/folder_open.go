@@ -1,0 +1,91 @@
+package fs
+
+import (
+	"cmp"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// Invariant: while a live folder has a server, an open of a file or a directory there returns only once that server holds a
+// descriptor of it. So from then on it is the same file, whatever the host does to its name. spec/opens is the model.
+//
+// A file that the open makes is held from its Create on. Any other costs a round trip to the host, unless it is open already.
+
+func init() { codec.Register((*awaitHeld)(nil)) }
+
+// A heldOpen is what such an open remembers.
+type heldOpen struct {
+	ask    node.Ask
+	opened bool
+	ticket caps.Ticket
+	err    error
+}
+
+// openHeld is openSafely, and also waits for the server. That goes beside the fetch of the bytes, but before they are cut off.
+func (p *Path) openHeld(t *node.Task, flags uint32) (caps.Ticket, error) {
+	file := p.found.Ref
+	if file.Volume.Kind != Live || p.found.Type != abi.S_IFREG && p.found.Type != abi.S_IFDIR {
+		return p.openSafely(t, flags)
+	}
+	o := allocate(&p.progress().heldOpen)
+	if !o.ask.Begun() {
+		countOpen(t.Node, &file, 1)
+		tellOpen(t.Node, file)
+	}
+	unheld := o.ask.Do(t, file.Volume.Anchor, &awaitHeld{File: file})
+	if unheld == abi.ESTALE && (!p.byName() || p.dir.Volume != file.Volume) { // no name has led here, so none is out of date
+		unheld = nil
+	}
+	if !o.opened && (unheld == nil || flags&abi.O_TRUNC == 0) {
+		ticket, err := p.openSafely(t, flags)
+		if err == node.ErrWait {
+			return caps.Ticket{}, err
+		}
+		o.opened, o.ticket, o.err = true, ticket, err
+	}
+	if unheld == node.ErrWait {
+		return caps.Ticket{}, unheld
+	}
+	if o.opened && o.err == nil && unheld != nil {
+		o.ticket.Drop(t.Node)
+		o.ticket = caps.Ticket{}
+	}
+	countOpen(t.Node, &file, -1)
+	p.more.heldOpen = nil
+	return o.ticket, cmp.Or(o.err, unheld)
+}
+
+// awaitHeld follows the news that a file is open. It fails with ESTALE if the host has taken the file from where the chip had it.
+type awaitHeld struct {
+	File Ref
+
+	holder *holder
+}
+
+func (r *awaitHeld) Serve(t *node.Task) (any, error) {
+	n, g, name := t.Node, gatewayPart.Of(t.Node), r.File.Inode
+	f := g.folder(r.File.Volume.Number)
+	if f == nil || name == f.top || !f.reachable() || f.held[name] == 0 {
+		return nil, nil
+	}
+	if r.holder == nil {
+		if h := f.holds[name]; h == nil || h.done && h.refusal(name) != nil {
+			f.hold(n, []node.Name{name})
+		}
+		r.holder = f.holds[name]
+	}
+	if !r.holder.done {
+		r.holder.hurry(n)
+		return nil, g.changed.Wait(t)
+	}
+	err := r.holder.refusal(name)
+	if file := g.files.Look(name); err == abi.ESTALE && file != nil {
+		if at, beneath := g.nameIn(f, file); beneath {
+			g.doubtPath(n, f, at)
+		}
+	}
+	return nil, err
+}

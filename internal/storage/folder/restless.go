@@ -1,0 +1,56 @@
+package folder
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// A look shows the present, and the host may have changed other names since those were looked at. If it never rests, no number of
+// looks shows one moment.
+//
+// Invariant: before the chip is sent what a look has found, it has all that the host changed before that look, or has been told
+// that the directories of those changes are Restless.
+
+// unseenChanges returns the directories in use that have events which have not been looked at.
+func (s *server) unseenChanges() map[foldermsg.FileID]bool {
+	dirs := map[foldermsg.FileID]bool{}
+	events, overflowed := s.watcher.peek()
+	for _, e := range events {
+		if d := s.reliedOn()[e.dir]; d != nil && (d.whole || e.name == "" || len(d.knownAmong([]string{e.name})) > 0) {
+			dirs[d.id] = true
+		}
+	}
+	if overflowed {
+		for id := range s.reliedOn() {
+			dirs[id] = true
+		}
+	}
+	return dirs
+}
+
+// noteRestless goes between a look and the message that tells of it.
+func (s *server) noteRestless(ctx context.Context) error {
+	before := len(s.restless)
+	maps.Copy(s.restless, s.unseenChanges())
+	return s.tellRestless(ctx, before)
+}
+
+// noteRest follows a report.
+func (s *server) noteRest(ctx context.Context) error {
+	before := len(s.restless)
+	if before > 0 {
+		unseen := s.unseenChanges()
+		maps.DeleteFunc(s.restless, func(id foldermsg.FileID, _ bool) bool { return !unseen[id] })
+	}
+	return s.tellRestless(ctx, before)
+}
+
+func (s *server) tellRestless(ctx context.Context, before int) error {
+	if len(s.restless) == before {
+		return nil
+	}
+	return s.send(ctx, foldermsg.Restless{Dirs: slices.Collect(maps.Keys(s.restless))})
+}
