@@ -19,7 +19,7 @@ import (
 // The cache is made of ordinary shards and inodes, so other kernels use it by ordinary grants. All its directories are homed at
 // the gateway, and so are the files that came from the host. A regular file that a guest makes is homed where it is made.
 //
-// This file has the gateway's state, and mounts. folder_server.go has the conversation with a server, and folder_journal.go the
+// This file has the gateway's state, and mounts. folder_naming.go says which folder a new job gets. folder_server.go has the conversation with a server, and folder_journal.go the
 // changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go, folder_sparse.go and folder_ahead.go, brought
 // up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
@@ -67,7 +67,8 @@ type folder struct {
 	// outlived says that a process has changed it while it had no job. All its changes are then promised, and it lasts while anything is open.
 	outlived bool
 	// path is the host's for it, as the last job gave that.
-	path string
+	path   string
+	naming naming
 
 	// servers are in the order in which they came. The first serves.
 	servers             []machine.Peer
@@ -163,7 +164,7 @@ func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 	f := &folder{
 		name: name, number: g.lastNumber, journal: journal{name: n.Random()},
 		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
-		held: map[node.Name]int{}, holds: map[node.Name]*holder{},
+		held: map[node.Name]int{}, holds: map[node.Name]*holder{}, naming: naming{tops: map[machine.Peer]foldermsg.FileID{}},
 	}
 	top := &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR | 0o700, Links: 2}
 	if f.top = g.recognise(f, top); f.top == (node.Name{}) {
@@ -178,7 +179,7 @@ func (g *gateway) tidy(n *node.Node, f *folder) {
 	switch j := &f.journal; {
 	case f.mounts > 0:
 	case len(f.servers) == 0:
-		if j.synced >= j.promised && !((f.outlived || f.lingers) && len(f.held) > 0) {
+		if j.synced >= j.promised && f.naming.chosen == 0 && !((f.outlived || f.lingers) && len(f.held) > 0) {
 			g.close(n, f)
 		}
 	case j.synced < j.last:
@@ -259,6 +260,7 @@ func (r *mountFolder) Serve(t *node.Task) (any, error) {
 		f.mounts++
 		g.askEarly(n, f, r.Program)
 	}
+	r.check.starts = true
 	_, err := r.check.step(t, f)
 	if err == errAbsent {
 		r.check = hostCheck{gathering: r.check.gathering}

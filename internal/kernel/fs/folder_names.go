@@ -163,7 +163,7 @@ func (c *nameChange) settle(t *node.Task, g *gateway) {
 			}
 		}
 		if c.apply(t, g, f); c.mirrored {
-			c.check = g.askCheck(n, f)
+			c.check = g.askCheck(n, f, false)
 		}
 		return
 	}

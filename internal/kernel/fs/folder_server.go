@@ -22,28 +22,48 @@ func init() { codec.Register(readInbox{}, (*fromServer)(nil)) }
 // IsFolderServer reports whether an attachment is that of a folder's server, given what it has just sent, if anything.
 func IsFolderServer(n *node.Node, peer machine.Peer, m any) bool {
 	switch m.(type) {
-	case foldermsg.Serve, foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart, foldermsg.GetUses:
+	case foldermsg.Serve, foldermsg.ChooseAccount, foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart, foldermsg.GetUses:
 		return true
 	}
 	_, is := serversPart.Of(n).folders[peer]
-	return is
+	return is || serversPart.Of(n).chosen[peer] != nil
 }
 
-// servers has the folder that each attachment has offered to serve.
+// servers has the folder that each attachment has offered to serve, or has been given for a new job.
 type servers struct {
+	chosen  map[machine.Peer]*folder
 	folders map[machine.Peer]foldermsg.Folder
 }
 
-var serversPart = node.NewPart(func(*node.Node) *servers { return &servers{map[machine.Peer]foldermsg.Folder{}} })
+var serversPart = node.NewPart(func(*node.Node) *servers {
+	return &servers{map[machine.Peer]*folder{}, map[machine.Peer]foldermsg.Folder{}}
+})
 
 // ReceiveFromServer takes in a message from such an attachment, or nil for its end.
 func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
-	g, folders := gatewayPart.Of(n), serversPart.Of(n).folders
+	g, folders, chosen := gatewayPart.Of(n), serversPart.Of(n).folders, serversPart.Of(n).chosen
+	if f := chosen[peer]; f != nil {
+		if m == nil {
+			delete(chosen, peer)
+			f.naming.chosen--
+			g.tidy(n, f)
+		}
+		return
+	}
 	if f := g.find(folders[peer]); f != nil && len(f.servers) > 0 && f.servers[0] == peer {
-		f.silent = 0
+		if f.silent = 0; m == any(foldermsg.Ping{}) {
+			f.tellOfOtherTop(n)
+		}
 	}
 	switch m := m.(type) {
 	case foldermsg.Ping:
+		return
+	case foldermsg.ChooseAccount:
+		if _, serves := folders[peer]; serves {
+			return
+		} else if f := g.chooseAccount(n, peer, m); f != nil {
+			chosen[peer] = f
+		}
 		return
 	case foldermsg.AskDate:
 		n.TellClient(peer, foldermsg.Date{Now: n.Date(), Mounts: len(g.mounts)})
@@ -218,7 +238,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 		j.ledgers, j.mixedThrough = m.Ledgers, j.term+uint64(len(f.servers))
 	}
 	f.servers, f.privileged, f.lingers = append(f.servers, peer), m.Privileged, m.Lingers
-	if len(f.servers) > 1 {
+	if g.noteServer(f, peer, m); len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
 		f.watch(n)
 	} else {
@@ -229,6 +249,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 
 func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 	served := f.servers[0] == peer
+	delete(f.naming.tops, peer)
 	f.servers = slices.DeleteFunc(f.servers, func(other machine.Peer) bool { return other == peer })
 	if served {
 		f.loseLocks()

@@ -258,12 +258,16 @@ func (r *checkFolder) Serve(t *node.Task) (any, error) {
 	return checked, err
 }
 
-func (g *gateway) askCheck(n *node.Node, f *folder) *question {
-	return g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Check{Question: number, Names: g.favouriteNames(f)} })
+func (g *gateway) askCheck(n *node.Node, f *folder, starts bool) *question {
+	return g.ask(n, f, f.top, func(number uint64) any {
+		return foldermsg.Check{Question: number, Names: g.favouriteNames(f), Starts: starts}
+	})
 }
 
 // A hostCheck is a Check. It flushes first, since the host's version of a file is overlooked while the chip has changes to it.
 type hostCheck struct {
+	// starts says that it is the first of a job.
+	starts    bool
 	gathering gathering
 	question  *question
 	followUp  followUp
@@ -274,7 +278,7 @@ func (c *hostCheck) step(t *node.Task, f *folder) (checked foldermsg.Checked, _ 
 		return checked, err
 	}
 	if c.question == nil {
-		c.question = gatewayPart.Of(t.Node).askCheck(t.Node, f)
+		c.question = gatewayPart.Of(t.Node).askCheck(t.Node, f, c.starts)
 	}
 	if err := c.question.wait(t); err != nil {
 		return checked, err

@@ -54,6 +54,11 @@ func (s *state) permit(n *node.Node, from machine.Peer, user string, m any) (any
 	case foldermsg.Serve:
 		m.Folder.Account = ownAccount(n, user, m.Folder.Account)
 		return m, nil
+	case foldermsg.ChooseAccount:
+		for i, account := range m.Among {
+			m.Among[i] = ownAccount(n, user, account)
+		}
+		return m, nil
 	case message.Attach:
 		return m, s.checkOwner(n, user, m.Job)
 	case message.Kill:

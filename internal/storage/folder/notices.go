@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -318,13 +319,19 @@ func (s *server) unwatchedSubdirs(d *directory) (names []string) {
 
 // check answers a Check.
 func (s *server) check(ctx context.Context, m foldermsg.Check) error {
+	var failure error
+	if m.Starts && s.config.Ahead { // the job may be another client's, or have been let start before this server's turn came
+		if failure = s.fetchAll(ctx); errors.Is(failure, ErrExpired) || ctx.Err() != nil {
+			return errors.Join(failure, ctx.Err())
+		}
+	}
 	if !m.Brief {
 		if err := s.reportUnwatched(ctx, slices.Concat(s.looksAt(m.Names), s.mappable(), s.unwatchedFiles(allFiles))...); err != nil {
 			return err
 		}
 	}
 	answer, err := s.describeTop()
-	answer.Question, answer.Errno = m.Question, errnoOf(err)
+	answer.Question, answer.Errno = m.Question, errnoOf(cmp.Or(err, failure))
 	return s.send(ctx, answer)
 }
 

@@ -180,7 +180,7 @@ func (p *Pool) join(share *Share, o Offer, top file, known systems) error {
 	}
 	switch {
 	case s != nil && s.restsAt != "" && top.exists():
-		s.top.fd, s.restsAt = top.fd, ""
+		s.top.fd, s.top.mount, s.restsAt = top.fd, top.mount, ""
 	case s != nil:
 		if top.exists() && top.id != s.top.id {
 			share.report(Report{Note: "the job still works in its first folder, which is " + s.hostPath(".")})

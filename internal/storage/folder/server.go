@@ -235,7 +235,9 @@ func (s *server) converse(ctx context.Context) error {
 	defer cancel()
 	arrivals := listen(ctx, s.link)
 	s.offered = s.config.Now()
-	err := s.send(ctx, foldermsg.Serve{Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Linger > 0, Ledgers: s.ledgersID()})
+	err := s.send(ctx, foldermsg.Serve{
+		Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Linger > 0, Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
+	})
 	if err == nil {
 		err = s.takeShares(ctx)
 	}
@@ -360,6 +362,11 @@ func (s *server) handle(ctx context.Context, message any) error {
 	switch m := message.(type) {
 	case foldermsg.Standby:
 		s.stoodBy = time.After(claimWithin) // the one before it may only be its dead forerunner
+		return nil
+	case foldermsg.ServedElsewhere:
+		for _, share := range s.pool.sharesOf(s) {
+			share.report(Report{Note: "another client or host serves the job's folder from another directory, and the job works there for as long as it does"})
+		}
 		return nil
 	case foldermsg.Serving:
 		return s.beginServing(ctx, m)

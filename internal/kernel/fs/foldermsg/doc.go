@@ -6,6 +6,7 @@
 // An Account is one user on one machine. All its folders are one tree on the chip, in which a file is known by its FileID,
 // so folders may overlap. One kernel, the account's Gateway, is home to the directories of that tree and orders its changes.
 // Accounts share no cache, so a job has exactly the rights of its server. They meet on the host, as any two programs do.
+// On a chip that stays up, a client first asks by ChooseAccount which of its user's Accounts a new job is to have.
 //
 // A server serves one Folder, with its user's rights. It is an ordinary client of the gateway, on an attachment of its own.
 // So what it says is a logged input, and what it hears comes from committed windows: no fault can undo it.
@@ -56,7 +57,7 @@
 // about, present or not, until it says otherwise by a Listing with an Errno. A job relies on that for what the watch of a directory
 // cannot miss: names that are absent, links, and watched directories. It has any other looked at again, by List or with its Check.
 //
-// A server that can be lost apart from the chip fetches ahead: before the job starts it sends a whole Listing of every
+// A server that can be lost apart from the chip fetches ahead: before it answers any job's first Check it sends a whole Listing of every
 // directory, unasked, and gives Content in every Entry from then on.
 //
 // Bytes go to the chip by hash. Before a message names a hash, that is in the chip's store, as safely as the chip keeps its logs.

@@ -8,7 +8,7 @@ import (
 
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
-		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{})
+		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{})
 }
 
 // An Account names one user, with one set of groups, on one machine. It is a hash of those.
@@ -71,10 +71,16 @@ type Serve struct {
 	Lingers bool
 	// Ledgers is the directory in which it records the changes that it makes, or zero.
 	Ledgers FileID
+	// Top is the directory that it has. StandsIn says that the Folder was named for another, or by another user or machine.
+	Top      FileID
+	StandsIn bool
 }
 
 // Standby says that another server has the folder for now.
 type Standby struct{}
+
+// ServedElsewhere may follow it, again and again. It says that the other server lives, and has another Top.
+type ServedElsewhere struct{}
 
 // Serving makes its receiver the folder's server.
 type Serving struct {
@@ -306,6 +312,8 @@ type Check struct {
 	Names []Name
 	// Brief asks only for what the server has been notified of.
 	Brief bool
+	// Starts says that it is the first of a job, which may be the job of a server that stands by.
+	Starts bool
 }
 
 // A Name is an entry of a directory.

@@ -1,0 +1,15 @@
+# an1: a job that went on in a copy lost its directories to new jobs
+
+**Found by** a model that went through what a folder's server takes from its own client, on 0b1bbdee.
+
+**Showed** A job ran under `attach --dir copy`. After another job had run in the copy, or in the parent of both folders, the first got `ENOENT` for `sub/a`. A new job in the first folder ended the `attach` with 125, and took the old job back there.
+
+**Cause** The copy went by the first folder's id in the user's one tree, so its directories had two parents, and the first folder two contents.
+
+**Fix** As for [ab2](ab2-new-job-is-served-by-a-stand-in.md): new jobs get another tree, whatever their folder.
+
+**Left** A job that was running in the copy or above it before the `attach` still shares that tree.
+
+**Tests** `TestAJobThatGoesOnInACopySharesNothingWithNewOnes`.
+
+**Cost** As for ab2.
