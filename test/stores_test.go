@@ -439,7 +439,7 @@ func TestAnIndexThatNoKernelHasReadIsPutBack(t *testing.T) {
 	home, root := t.TempDir(), t.TempDir()
 	onHost(t, root, "touch only-in-the-index")
 	upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", root)
-	index := strings.TrimSpace(onHost(t, home, "grep -rl only-in-the-index $PWD/objects"))
+	index := strings.TrimSpace(onHost(t, home, "grep -rl only-in-the-index $PWD/objects | xargs grep -l resolv.conf"))
 	must(0, errors.Join(os.RemoveAll(root), os.Remove(index)))(t)
 	if !eventually(func() bool { return isThere(index) }) {
 		t.Error("the image's index has not come back, so the first kernel to look at the image would halt")

@@ -10,6 +10,4 @@
 
 **Test.** `TestEveryImageHasTheNamesOfTheChip`, which failed at 0b1bbdee.
 
-**Failed attempt.** The first fix kept the folder's own index, and made a second from it. `TestAnIndexThatNoKernelHasReadIsPutBack` found both.
-
-**Cost.** `--image FOLDER` reads its index back.
+**Cost.** `--image FOLDER` builds a second index.

@@ -97,7 +97,7 @@ func (f Files) CheckImage(nameOrDir string) error {
 		return err
 	}
 	switch h, err := own.Resolve(nameOrDir); {
-	case err == nil && h == f.Image, err != nil && nameOrDir == f.ImageName:
+	case err == nil && own.IsOrNames(h, f.Image), err != nil && nameOrDir == f.ImageName:
 		return nil
 	case nameOrDir == f.ImageName:
 		return fmt.Errorf("the chip in %s has the image %q as it was when the chip was made, and that is another now", f.State, f.ImageName)

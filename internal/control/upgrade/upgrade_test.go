@@ -26,6 +26,20 @@ func eachOldVersion(t *testing.T, test func(t *testing.T, old string, flags ...s
 	})
 }
 
+func TestAnUpgradedChipKnowsItsImageAgain(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, secondVersion(t)), t.TempDir()
+	check(t, shell(`cd "$0"; mkdir -p root/etc; echo own >root/etc/hosts; tar -cf root.tar -C root .`, dir))
+	start(t, old.bare("image", "import", "mine", dir+"/root.tar")).ends(0)
+	old.start("up", "--kernels", "3", "--host-memory", "1GiB", "--image", "mine").ends(0)
+	now := old.with(thisVersion(t))
+	now.start("upgrade").ends(0)
+	now.do("down")
+	check(t, shell(`rm -rf "$0"/objects/*`, now.home))
+	start(t, now.bare("image", "import", "mine", dir+"/root.tar")).ends(0)
+	now.start("up", "--image", "mine").ends(0)
+}
+
 func TestAChipOpensWhole(t *testing.T) {
 	eachOldVersion(t, func(t *testing.T, binary string, flags ...string) {
 		old := newChip(t, binary, "--kernels", "8")

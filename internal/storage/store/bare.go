@@ -23,6 +23,28 @@ func (d *Draft) NameMachine() error {
 	)
 }
 
+// WithMachineNames keeps the tree that NameMachine makes of another, and returns its name.
+// The other is kept too, for a chip that was made before 0.3.0 and has lost it: that has a folder or a plain archive as it was.
+func (s Store) WithMachineNames(base image.Hash) (image.Hash, error) {
+	tree, err := s.readTree(base)
+	if err != nil {
+		return image.Hash{}, err
+	}
+	return s.Compose(func(d *Draft) error {
+		d.Builder = image.BuilderOf(tree, image.Root)
+		return d.NameMachine()
+	})
+}
+
+// IsOrNames reports whether a tree is base, or what WithMachineNames makes of that.
+func (s Store) IsOrNames(tree, base image.Hash) bool {
+	if tree == base {
+		return true
+	}
+	named, err := s.WithMachineNames(base)
+	return err == nil && tree == named
+}
+
 const (
 	bareUsers = "root:x:0:0:root:/root:/bin/sh\n" +
 		"daemon:x:1:1:daemon:/usr/sbin:/usr/sbin/nologin\n" +

@@ -44,12 +44,12 @@ type scan struct {
 
 // TakeInImage keeps a copy of the root file system in dir, and returns the name of its tree. It follows no link inside
 // dir, and leaves out devices, sockets and FIFOs, and the store itself. It reads only files that may have changed since
-// dir was last taken in. The edits are made to the tree before that is kept.
-func (s Store) TakeInImage(dir string, edits ...func(*Draft) error) (image.Hash, error) {
+// dir was last taken in.
+func (s Store) TakeInImage(dir string) (image.Hash, error) {
 	var h image.Hash
 	real, _, err := hostfile.Resolve(dir)
 	if err == nil {
-		h, err = s.scanAndCopy(new(scan), real, []string{string(s)}, edits)
+		h, err = s.scanAndCopy(new(scan), real, []string{string(s)})
 	}
 	if err != nil {
 		return h, fmt.Errorf("taking in %s: %w", dir, err)
@@ -59,9 +59,9 @@ func (s Store) TakeInImage(dir string, edits ...func(*Draft) error) (image.Hash,
 
 // ImportImage is TakeInImage for a folder that may be removed next. So it also reads the files that the store had already,
 // and takes in again those that are damaged.
-func (s Store) ImportImage(dir string, edits ...func(*Draft) error) (h image.Hash, err error) {
+func (s Store) ImportImage(dir string) (h image.Hash, err error) {
 	for range 3 { // once more for the index, and once for the files that it names
-		if h, err = s.TakeInImage(dir, edits...); err != nil {
+		if h, err = s.TakeInImage(dir); err != nil {
 			return h, err
 		}
 		if s.removeIfDamaged(h) {
@@ -78,7 +78,7 @@ func (s Store) ImportImage(dir string, edits ...func(*Draft) error) (h image.Has
 	return h, fmt.Errorf("the store %s does not keep its files whole: set %s to a folder on another disk", s, HomeVariable)
 }
 
-func (s Store) scanAndCopy(sc *scan, dir string, skip []string, edits []func(*Draft) error) (h image.Hash, err error) {
+func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, err error) {
 	began := time.Now()
 	top, err := sc.list(dir, skip)
 	if err != nil {
@@ -90,7 +90,7 @@ func (s Store) scanAndCopy(sc *scan, dir string, skip []string, edits []func(*Dr
 		return h, err
 	}
 	sc.found = slices.DeleteFunc(sc.found, func(f found) bool { return f.entry.Mode == 0 }) // removed before it could be read
-	if h, err = s.putFound(sc.found, edits); err != nil || len(unknown) == 0 {
+	if h, err = s.putFound(sc.found); err != nil || len(unknown) == 0 {
 		return h, err
 	}
 	return h, s.writeStamps(sc.top, sc.found, began)
@@ -119,20 +119,14 @@ func (sc *scan) list(dir string, skip []string) (*os.File, error) {
 	return top, nil
 }
 
-func (s Store) putFound(files []found, edits []func(*Draft) error) (image.Hash, error) {
-	return s.Compose(func(d *Draft) error {
-		for _, f := range files {
-			if err := d.Builder.Add(f.path, f.entry); err != nil {
-				return err
-			}
+func (s Store) putFound(files []found) (image.Hash, error) {
+	var b image.Builder
+	for _, f := range files {
+		if err := b.Add(f.path, f.entry); err != nil {
+			return image.Hash{}, err
 		}
-		for _, edit := range edits {
-			if err := edit(d); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	}
+	return s.PutTree(&b)
 }
 
 // visit lists the entry name of the open directory parent, and all below it.

@@ -86,7 +86,9 @@ func (s Store) Resolve(nameOrDir string) (image.Hash, error) {
 	}
 	if errors.Is(err, ErrNoImage) {
 		if info, statErr := os.Stat(nameOrDir); statErr == nil && info.IsDir() {
-			return s.TakeInImage(nameOrDir, (*Draft).NameMachine)
+			if h, err = s.TakeInImage(nameOrDir); err == nil {
+				return s.WithMachineNames(h)
+			}
 		}
 	}
 	return h, err

@@ -32,7 +32,7 @@ func Import(ctx context.Context, s store.Store, name string) (h image.Hash, err 
 	if info, statErr := f.Stat(); statErr == nil && info.IsDir() {
 		h, err = importFolder(ctx, s, name)
 	} else {
-		h, err = s.Compose(func(d *store.Draft) error { return importArchive(ctx, d, io.TeeReader(f, progress.CountFile(f))) })
+		h, err = importArchive(ctx, s, io.TeeReader(f, progress.CountFile(f)))
 	}
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return h, fmt.Errorf("importing %s: %w", name, err)
@@ -53,22 +53,28 @@ func importFolder(ctx context.Context, s store.Store, dir string) (h image.Hash,
 	case c != nil:
 		return c.keep(ctx, s)
 	}
-	return s.ImportImage(dir+"/"+inner, (*store.Draft).NameMachine)
+	if h, err = s.ImportImage(dir + "/" + inner); err != nil {
+		return h, err
+	}
+	return s.WithMachineNames(h)
 }
 
-func importArchive(ctx context.Context, d *store.Draft, r io.Reader) error {
-	if err := store.Decompress(r, d.AddTar); err != nil {
-		return err
-	}
-	d.Builder = d.Below(unwrap(unpacked{d}))
-	c, err := find(d.Opener())
-	switch {
-	case err != nil:
-		return err
-	case c != nil:
+func importArchive(ctx context.Context, s store.Store, r io.Reader) (image.Hash, error) {
+	var c *container
+	h, err := s.Compose(func(d *store.Draft) (err error) {
+		if err = store.Decompress(r, d.AddTar); err != nil {
+			return err
+		}
+		d.Builder = d.Below(unwrap(unpacked{d}))
+		if c, err = find(d.Opener()); err != nil || c == nil {
+			return err
+		}
 		return c.unpack(ctx, d)
+	})
+	if err != nil || c != nil {
+		return h, err
 	}
-	return d.NameMachine()
+	return s.WithMachineNames(h)
 }
 
 // find returns the container for riscv64 among some files, or nil if they are a root file system themselves.
