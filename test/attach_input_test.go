@@ -61,6 +61,14 @@ func TestAttachGoesOnInTheSameFile(t *testing.T) {
 	expect(t, "with another file", attach(open("small")).ends(0), "1\n2\n3\n")
 }
 
+func TestAttachLeavesTheOffsetOfALoopAlone(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	script := "export ROOKERY_STATE=" + chip.State + " R=" + chip.Binary.Path + `; seq 4 >list; last=
+		while read x; do id=$($R exec --detach echo $x); [ -z "$last" ] || $R attach $last; last=$id; done <list; $R attach $last`
+	expect(t, "the items", onHost(t, t.TempDir(), script), counted(4))
+}
+
 func TestBytesOfAFileThatNoReaderGotFailTheCommand(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()

@@ -12,6 +12,10 @@ func TestAnInheritedDescriptorIsTheHostsOwn(t *testing.T) {
 		"stdin side by side":         `seq 100 399 >f; { for i in 1 2 3; do d records >$i <&3 & done; wait; } 3<f <&3; sort 1 2 3 | cksum`,
 		"stdin in turns": `seq 9 >f; { d read 2 pause go pread 0 read 2 seek 10 send map size end seek 14 3<&0 |
 			{ read -r x; read -r x; read -r x <&4; echo host $x; echo >go; cat; }; cat; } <f 4<&0`,
+		"seeks to the end":      `{ for i in 1 2 3 4; do d ends & done; wait; } 3>f; { for i in 1 2 3 4; do d stdout ends & done; wait; } >g; wc -c f g`,
+		"relative seeks":        `{ for i in 1 2 3 4; do d skips & done; wait; echo >&3; } 3>f; { for i in 1 2 3 4; do d stdout skips & done; wait; echo; } >g; wc -c f g`,
+		"a growing file":        `echo >f; until [ -e done ]; do echo more >>f; sleep 0.002; done & d follow 3<f; : >done; wait`,
+		"appends for a while":   `seq 3 >f; { d append write a noappend seek 0; echo x >&3; } 3<>f; cat f`,
 		"offsets":               `seq 9 >f; { d read 2 tell send seek 8 read 2 end seek 12 write no; cat <&3; } 3<f`,
 		"long reads and copies": `seq 400000 >f; { read -u 3; d send longread send; head -c 9 <&3; } 3<f; { d longread 3<&0 2>&0 >&4; head -c 9 >&4; } 4>&1 <>f`,
 		"one file":              `seq 3 >f; d write a pread 0 size pwrite 3 read 3 map truncate 3 write b name f byname f read 9 end long size tell flags 3<>f; cksum f`,
@@ -26,4 +30,11 @@ func TestAnInheritedDescriptorIsTheHostsOwn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, "D="+program+"; d() { $Q $D \"$@\"; }\n"+script) })
 	}
+}
+
+func TestAReadOfAStdinFileIsNotInterrupted(t *testing.T) {
+	t.Parallel()
+	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/descriptors.c")
+	script := "truncate -s 20000000 f; " + chip.Binary.Path + " exec --state " + chip.State + " " + program + " stdin harried <f"
+	expect(t, "the bytes that were read", onHost(t, t.TempDir(), script), "20000000 ")
 }

@@ -5,9 +5,11 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // bashAddress is how bash names a TCP server.
@@ -32,15 +34,45 @@ func TestAttachStandsInForAGatewayThatIsSilent(t *testing.T) {
 	chip, hello := up(t, 3), serveTCP(t, greetTCP)
 	id := detach(t, chip, "--allow-net", hello, "bash", "-ec", "for n in 1 2; do cat <"+bashAddress(hello)+"; read go || :; done")
 	waitUntil(t, "the first connection", func() bool { return run(t, on(t, chip, "logs", id)) == "hello" })
-	for _, pid := range processesNaming(chip.State) {
-		if args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); strings.Contains(string(args), "_gateway") {
-			must(0, syscall.Kill(pid, syscall.SIGSTOP))(t)
-			defer syscall.Kill(pid, syscall.SIGKILL)
-		}
+	for _, pid := range stayingGateways(chip.State) {
+		must(0, syscall.Kill(pid, syscall.SIGSTOP))(t)
+		defer syscall.Kill(pid, syscall.SIGKILL)
 	}
 	s := begin(t, on(t, chip, "attach", id))
 	s.enter("\n\n")
 	expect(t, "the output", s.ends(0), "hellohello")
+}
+
+func TestAttachWaitsForWhatADetachedJobHasSent(t *testing.T) {
+	t.Parallel()
+	left, got := make(chan struct{}), make(chan string, 1)
+	sink := serveTCP(t, func(conn *net.TCPConn) {
+		select {
+		case <-left:
+		case <-time.After(5 * time.Second):
+		}
+		count, err := io.Copy(io.Discard, conn)
+		got <- fmt.Sprint(count, err)
+	})
+	chip := up(t, 3)
+	sent := run(t, on(t, chip, "attach", detach(t, chip, "--allow-net", sink, "bash", "-c", stuffer+"' 3<>"+bashAddress(sink))))
+	for _, pid := range stayingGateways(chip.State) {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
+	}
+	close(left)
+	expect(t, "what the server got", <-got, sent)
+}
+
+// stuffer begins a quoted program, which writes until nothing more fits, and says how much that was.
+const stuffer = `exec perl -MFcntl -e 'open S, ">&=3"; fcntl S, F_SETFL, O_NONBLOCK;
+	until ($idle > 20) { if ($n = syswrite S, "x" x 65536) { $sent += $n; $idle = 0 } else { $idle++; select undef, undef, undef, 0.02 } }
+	close S; syswrite STDOUT, "$sent <nil>";`
+
+func stayingGateways(state string) []int {
+	return slices.DeleteFunc(processesNaming(state), func(pid int) bool {
+		args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		return !strings.Contains(string(args), "_gateway")
+	})
 }
 
 func TestATimeoutLetsOutWhatAJobHadSent(t *testing.T) {
@@ -52,10 +84,7 @@ func TestATimeoutLetsOutWhatAJobHadSent(t *testing.T) {
 		got <- fmt.Sprint(count, err)
 	})
 	chip := up(t, 3)
-	// It writes until nothing more fits, and says how much that was.
-	s := begin(t, on(t, chip, "exec", "--timeout", "10s", "--allow-net", sink, "bash", "-c", `exec perl -MFcntl -e 'open S, ">&=3"; fcntl S, F_SETFL, O_NONBLOCK;
-		until ($idle > 20) { if ($n = syswrite S, "x" x 65536) { $sent += $n; $idle = 0 } else { $idle++; select undef, undef, undef, 0.02 } }
-		close S; syswrite STDOUT, "$sent <nil>"; sleep' 3<>`+bashAddress(sink)))
+	s := begin(t, on(t, chip, "exec", "--timeout", "10s", "--allow-net", sink, "bash", "-c", stuffer+" sleep' 3<>"+bashAddress(sink)))
 	waitUntil(t, "the job's end", func() bool {
 		jobs := jobsOf(t, chip)
 		return s.stdout.String() != "" && len(jobs) == 0

@@ -79,6 +79,19 @@ func TestAVisitorFindsTheOutputOfItsJobByName(t *testing.T) {
 	outer.ends(0)
 }
 
+func TestAVisitorDoesNotWaitForAStoppedClient(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	s := writing(t, dir+"/log", os.O_TRUNC, on(t, chip, "exec", "--name", "outer", "--dir", dir, "sh", "-c",
+		"echo ready >&2; "+awaitGo+"; echo one; touch /tmp/past; "+awaitGo))
+	s.awaitSaid("ready")
+	must(0, s.cmd.Process.Signal(syscall.SIGSTOP))(t)
+	visit := "touch /tmp/go; until [ -e /tmp/past ]; do sleep 0.02; done; stat -c %n log; touch /tmp/go"
+	expect(t, "the visitor", run(t, on(t, chip, "exec", "--in", "outer", "--timeout", "1m", "sh", "-c", visit)), "log\n")
+	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
+	s.ends(0)
+}
+
 // A job that has only looked at the name, or has closed the file again, goes on while its client is stopped.
 func TestAnOutputWaitsForItsClientOnlyWhileItIsOpenByName(t *testing.T) {
 	t.Parallel()

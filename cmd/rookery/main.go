@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -78,6 +79,7 @@ Start with "rookery demo".`,
 
 // interruptible gives a context that ends with Ctrl-C, SIGTERM or one of more, so that the command can clean up.
 func interruptible(cmd *cobra.Command, more ...os.Signal) (context.Context, context.CancelFunc) {
+	more = slices.DeleteFunc(more, signal.Ignored) // nohup
 	return signal.NotifyContext(cmd.Context(), append(more, syscall.SIGINT, syscall.SIGTERM)...)
 }
 

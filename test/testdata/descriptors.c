@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -22,6 +23,29 @@ static void show(long count) { printf("[%.*s] ", tell(count) < 0 ? 0 : (int)coun
 
 static void lock(int command) { tell(fcntl(3, command, &(struct flock){.l_type = F_WRLCK})); }
 
+// Counts how often a growing file denies what has been read of it.
+static int follow(void) {
+    int denials = 0;
+    for (int i = 0; i < 50 && read(3, buffer, sizeof buffer) >= 0; i++) {
+        struct stat st;
+        off_t had = lseek(3, 0, SEEK_CUR);
+        denials += fstat(3, &st) || st.st_size < had || pread(3, buffer, 1, had - 1) != 1 || lseek(3, 0, SEEK_END) < had;
+    }
+    return denials;
+}
+
+static void tick(int signal) { (void)signal; }
+
+// Reads to the end under signals that restart no call.
+static long harried(void) {
+    long count, total = 0;
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, NULL);
+    ualarm(1000, 1000);
+    while ((count = read(3, buffer, 1 << 16)) > 0) total += count;
+    ualarm(0, 0);
+    return count ?: total;
+}
+
 int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IONBF, 0);
     for (char **next = argv + 1, *word; (word = *next++);) {
@@ -32,6 +56,15 @@ int main(int argc, char **argv) {
             for (int i = 0; i < 50; i++) dprintf(3, "%d %d\n", atoi(argv[argc - 1]), i);
         else if (IS("records"))
             while (read(3, buffer, 4) == 4) printf("%.4s", buffer);
+        else if (IS("ends"))
+            for (int i = 0; i < 100; i++) lseek(3, 0, SEEK_END), dprintf(3, "line\n");
+        else if (IS("skips"))
+            for (int i = 0; i < 100; i++) lseek(3, 10, SEEK_CUR);
+        else if (IS("follow")) tell(follow());
+        else if (IS("harried")) tell(harried());
+        else if (IS("noappend")) tell(fcntl(3, F_SETFL, 0));
+        else if (IS("stdout")) dup2(1, 3);
+        else if (IS("stdin")) dup2(0, 3);
         else if (IS("long")) tell(write(3, memset(buffer, 'x', sizeof buffer), sizeof buffer));
         else if (IS("longread")) tell(read(3, buffer, sizeof buffer));
         else if (IS("read")) show(read(3, buffer, atoi(*next++)));

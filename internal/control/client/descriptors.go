@@ -18,7 +18,8 @@ type descriptor struct {
 	mu sync.Mutex
 	// numbers are its own and those of its copies. There are none once it is closed.
 	numbers []int
-	appends bool // as the job's last write did
+	appends bool        // the description has O_APPEND
+	seen    unix.Stat_t // after the last call
 }
 
 func sharedDescriptors(all []message.Descriptor) map[int]*descriptor {
@@ -71,7 +72,7 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 	case message.WriteCall:
 		result.Count, err = d.write(fd, m)
 	case message.SeekCall:
-		_, err = unix.Seek(fd, m.Size, io.SeekStart)
+		result.Offset, err = unix.Seek(fd, m.Size, m.Whence)
 	case message.SyncCall:
 		err = unix.Fsync(fd)
 	case message.LockCall:
@@ -83,35 +84,37 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 		d.numbers = nil
 		return err
 	}
-	if err == nil {
+	if err == nil && m.Kind != message.SeekCall {
 		result.Offset, err = unix.Seek(fd, 0, io.SeekCurrent)
+	}
+	if before := d.seen; err == nil {
+		err = unix.Fstat(fd, &d.seen)
+		result.Changed = d.seen.Size != before.Size || d.seen.Ctim != before.Ctim
 	}
 	return err
 }
 
 // write returns 0 if the job's limit lets it write nothing.
 func (d *descriptor) write(fd int, m message.DescriptorCall) (int, error) {
-	if m.Appends != d.appends { // the job has changed the flag, which on Linux it does for all who share the description
+	if d.appends && !m.Appends { // the job has cleared the flag, which on Linux it does for all who share the description
 		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
-		if flags &^= unix.O_APPEND; m.Appends {
-			flags |= unix.O_APPEND
-		}
 		if err == nil {
-			_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags)
+			_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags&^unix.O_APPEND)
 		}
 		if err != nil {
 			return 0, err
 		}
-		d.appends = m.Appends
+		d.appends = false
 	}
 	position, err := unix.Seek(fd, 0, io.SeekCurrent)
+	flags := 0
 	if m.Appends {
 		var stat unix.Stat_t
 		err = unix.Fstat(fd, &stat)
-		position = stat.Size
+		position, flags = stat.Size, unix.RWF_APPEND
 	}
 	if err != nil || position >= m.Size {
 		return 0, err
 	}
-	return unix.Write(fd, m.Bytes[:min(int64(len(m.Bytes)), m.Size-position)])
+	return unix.Pwritev2(fd, [][]byte{m.Bytes[:min(int64(len(m.Bytes)), m.Size-position)]}, atOffset, flags)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sync"
 
@@ -16,8 +17,10 @@ import (
 //
 // Invariant: the offset never goes back over a byte that another command has read, unless the job has moved it to before where it began.
 type inputFile struct {
-	mu        sync.Mutex
-	file      *os.File
+	mu   sync.Mutex
+	file *os.File
+	// cursor is the file, or a position of this client's own: see goOnAfter.
+	cursor    io.ReadSeeker
 	locks     *fileLocks // are used only by the session's goroutine
 	supplied  int64      // to the job, by all its clients
 	inherited int64      // of that, by the earlier ones
@@ -39,7 +42,7 @@ func (f *inputFile) Read(b []byte) (int, error) {
 	if f.givenBack {
 		return 0, errGivenBack
 	}
-	n, err := f.file.Read(b)
+	n, err := f.cursor.Read(b)
 	if n > 0 {
 		now := f.offset()
 		if now != f.to+int64(n) {
@@ -52,7 +55,7 @@ func (f *inputFile) Read(b []byte) (int, error) {
 }
 
 func (f *inputFile) offset() int64 {
-	offset, _ := f.file.Seek(0, io.SeekCurrent) // it cannot fail on a regular file
+	offset, _ := f.cursor.Seek(0, io.SeekCurrent) // it cannot fail on a regular file
 	return offset
 }
 
@@ -63,12 +66,15 @@ func (f *inputFile) giveBack(taken int64) {
 	switch unread := min(f.supplied-taken, f.to-f.from); {
 	case f.givenBack, taken == f.supplied:
 	case f.aligned && f.offset() == f.origin+f.supplied:
-		_, _ = f.file.Seek(taken-f.supplied, io.SeekCurrent)
+		_, _ = f.cursor.Seek(taken-f.supplied, io.SeekCurrent)
 	case unread > 0 && f.offset() == f.to:
-		_, _ = f.file.Seek(-unread, io.SeekCurrent)
+		_, _ = f.cursor.Seek(-unread, io.SeekCurrent)
 		f.dropped = unread < f.supplied-max(taken, f.inherited)
 	default:
 		f.dropped = f.supplied > max(taken, f.inherited)
+	}
+	if f.cursor != f.file && !f.givenBack && taken > f.inherited && f.offset() > describeInput(f.file).Offset {
+		_, _ = f.file.Seek(f.offset(), io.SeekStart)
 	}
 	f.givenBack = true
 }
@@ -129,25 +135,41 @@ func (s *session) inspectInput(ctx context.Context, m message.InspectOutput) mes
 
 // measureInput answers a Measure.
 func (s *session) measureInput(ctx context.Context) {
-	if grown := s.input.measured(ctx, describeInput(s.job.Stdin)); grown {
+	now := describeInput(s.job.Stdin)
+	if f := s.inputFile; f != nil {
+		f.mu.Lock()
+		now.Some = now.Size > f.offset()
+		f.mu.Unlock()
+	}
+	if grown := s.input.measured(ctx, now); grown {
 		go s.input.run(ctx, s.inputFile, true)
 	}
 }
 
-// goOnAfter moves a file's offset to the end of what the job has had of it. It fails if the file no longer begins with that.
-func goOnAfter(file *os.File, had *message.Extent) error {
-	var sum summer
-	if !had.Settled {
-		if _, err := io.Copy(&sum, io.NewSectionReader(file, had.Source.Offset, had.Length)); err != nil {
-			return fmt.Errorf("reading the job's input: %w", err)
-		}
-		if sum.length != had.Length || sum.sum != had.Sum {
-			return fmt.Errorf("stdin is a file of which the job has had %d bytes, and it no longer begins with those: "+
-				"put them back, or give the input that is to follow them through a pipe", had.Length)
-		}
+// goOnAfter has reads begin at the end of what the job has had. An offset that is at neither end of that may be where another
+// command has got to. It then stays, unless the job takes bytes beyond it.
+func (f *inputFile) goOnAfter(had *message.Extent) {
+	end := had.Source.Offset + had.Length
+	if found := f.offset(); found != had.Source.Offset && found != end {
+		f.cursor = io.NewSectionReader(f.file, 0, math.MaxInt64)
 	}
-	_, err := file.Seek(had.Source.Offset+had.Length, io.SeekStart)
-	return err
+	_, _ = f.cursor.Seek(end, io.SeekStart)
+}
+
+// checkBeginning fails if a file no longer begins with what the job has had of it.
+func checkBeginning(file *os.File, had *message.Extent) error {
+	if had.Settled {
+		return nil
+	}
+	var sum summer
+	if _, err := io.Copy(&sum, io.NewSectionReader(file, had.Source.Offset, had.Length)); err != nil {
+		return fmt.Errorf("reading the job's input: %w", err)
+	}
+	if sum.length != had.Length || sum.sum != had.Sum {
+		return fmt.Errorf("stdin is a file of which the job has had %d bytes, and it no longer begins with those: "+
+			"put them back, or give the input that is to follow them through a pipe", had.Length)
+	}
+	return nil
 }
 
 // A summer takes the Sum of what is written to it.

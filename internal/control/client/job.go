@@ -305,7 +305,7 @@ func (s *session) adopt(ctx context.Context, greeting *message.Attached) error {
 		return err
 	}
 	if greeting.Had != nil {
-		if err := goOnAfter(s.job.Stdin.(*os.File), greeting.Had); err != nil {
+		if err := checkBeginning(s.job.Stdin.(*os.File), greeting.Had); err != nil {
 			return err
 		}
 	}

@@ -73,7 +73,7 @@ func (s *session) writerFor(stream message.Stream, w io.Writer, greeting *messag
 	if own == nil {
 		return newSequentialOutput(w, first)
 	}
-	f := &outputFile{file: w.(*os.File), appends: first.Appends, locks: newFileLocks(w.(*os.File), os.O_WRONLY)}
+	f := &outputFile{file: w.(*os.File), appends: first.Appends, isFirst: !s.stranger, locks: newFileLocks(w.(*os.File), os.O_WRONLY)}
 	if own.MayRead {
 		f.locks.mode = os.O_RDWR
 	}
@@ -97,6 +97,7 @@ func isDevice(w io.Writer) bool {
 type outputFile struct {
 	file    *os.File
 	appends bool // the job's plain writes do
+	isFirst bool // it is the description that the job was started with
 	// A client that attaches adds shift to the job's positions, and leaves alone what its file holds before floor.
 	shift, floor int64
 	// otherMode says that the file differs in O_APPEND from the job's, so that its offset cannot follow the job's edits.
@@ -147,7 +148,11 @@ func (f *outputFile) edit(e message.Edit, data []byte) error {
 		if f.byPosition {
 			return nil
 		}
-		_, err := f.file.Seek(position, io.SeekStart)
+		whence := io.SeekStart
+		if f.isFirst && e.Whence != io.SeekStart {
+			position, whence = e.Length, int(e.Whence)
+		}
+		_, err := f.file.Seek(position, whence)
 		return err
 	case message.Truncate:
 		if position < f.floor { // the job has cut off what the first file held before it, so its output now begins earlier
@@ -185,9 +190,11 @@ func (f *outputFile) setAttribute(e message.Edit) (err error) {
 
 func descriptorPath(f *os.File) string { return "/proc/self/fd/" + strconv.Itoa(int(f.Fd())) }
 
+// atOffset has pwritev2 use the offset, and move it.
+const atOffset = -1
+
 // appendAndMove does both in one call, or a command that shares the offset could write over the data.
 func (f *outputFile) appendAndMove(data []byte) error {
-	const atOffset = -1
 	for len(data) > 0 {
 		count, err := unix.Pwritev2(int(f.file.Fd()), [][]byte{data}, atOffset, unix.RWF_APPEND)
 		if err != nil {

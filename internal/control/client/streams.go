@@ -82,10 +82,14 @@ func (s *session) nameInJob(f *os.File) string {
 func (s *session) startInput(ctx context.Context, greeting *message.Attached, sameFile bool) {
 	switch source := describeInput(s.job.Stdin); {
 	case source.Regular:
-		s.inputFile = &inputFile{file: s.job.Stdin.(*os.File), origin: s.start.Input.Offset, aligned: sameFile}
+		file := s.job.Stdin.(*os.File)
+		s.inputFile = &inputFile{file: file, cursor: file, origin: s.start.Input.Offset, aligned: sameFile}
 		s.inputFile.locks = newFileLocks(s.inputFile.file, os.O_RDONLY)
 		if greeting != nil {
 			s.inputFile.supplied, s.inputFile.inherited = greeting.EarlierInput, greeting.EarlierInput
+			if greeting.Had != nil {
+				s.inputFile.goOnAfter(greeting.Had)
+			}
 		}
 		if s.start.SharesInput() {
 			s.descriptors[0], s.inputFile.givenBack = &descriptor{numbers: []int{int(s.inputFile.file.Fd())}}, true

@@ -128,8 +128,8 @@ type Distant interface {
 
 // HostShared is a Distant file whose root description shares its offset with programs on the host.
 type HostShared interface {
-	HostOffset(t *node.Task, c *Call) (int64, error)
-	SetHostOffset(t *node.Task, c *Call, offset int64) error
+	// SeekOnHost is one lseek there. Asking for the offset and then setting it would take back what others had done between.
+	SeekOnHost(t *node.Task, c *Call, offset int64, whence int) (int64, error)
 }
 
 // Directory is a File that refuses even a read of no bytes, with EISDIR.

@@ -353,7 +353,7 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	if err := d.takeOffset(t, abi.ERESTARTNOINTR); err != nil {
 		return nil, err
 	}
-	offset, err := s.move(t, d, file)
+	offset, err := s.target(t, d, file)
 	if err == node.ErrWait {
 		return nil, err
 	}
@@ -368,44 +368,34 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	return offset, nil
 }
 
-// move is target, and keeps the offset of a HostShared file in step with the host's.
-func (s *Seek) move(t *node.Task, d *Description, file Sized) (int64, error) {
-	shared, isShared := file.(HostShared)
-	if !isShared || d.Cap.Derived {
-		return s.target(t, d, file)
-	}
-	offset, err := shared.HostOffset(t, &s.call)
-	if err != nil {
-		return 0, err
-	}
-	d.Offset = offset
-	offset, err = s.target(t, d, file)
-	if err != nil || offset < 0 || offset == d.Offset { // a seek that only asks must not take back what others have done since
-		return offset, err
-	}
-	return offset, shared.SetHostOffset(t, &s.call, offset)
-}
-
 func (s *Seek) target(t *node.Task, d *Description, file Sized) (int64, error) {
-	switch s.Whence {
-	case abi.SEEK_SET:
-		return s.Offset, nil
-	case abi.SEEK_CUR:
-		return d.Offset + s.Offset, nil
-	}
-	if sparse, ok := file.(Sparse); ok && s.Whence != abi.SEEK_END {
+	if shared, isShared := file.(HostShared); isShared && !d.Cap.Derived {
+		return shared.SeekOnHost(t, &s.call, s.Offset, s.Whence)
+	} else if s.Whence < abi.SEEK_END {
+		return SeekTarget(s.Offset, s.Whence, d.Offset, 0)
+	} else if sparse, ok := file.(Sparse); ok && s.Whence != abi.SEEK_END {
 		return sparse.SeekHole(t, &s.call, s.Offset, s.Whence == abi.SEEK_HOLE)
 	}
 	size, err := file.Size(t, &s.call)
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, err
-	case s.Whence == abi.SEEK_END:
-		return size + s.Offset, nil
-	case s.Offset < 0 || s.Offset >= size:
+	}
+	return SeekTarget(s.Offset, s.Whence, d.Offset, size)
+}
+
+// SeekTarget is where lseek goes from a position, in a file with no holes. It is negative if there is no such place.
+func SeekTarget(offset int64, whence int, position, size int64) (int64, error) {
+	switch {
+	case whence == abi.SEEK_SET:
+		return offset, nil
+	case whence == abi.SEEK_CUR:
+		return position + offset, nil
+	case whence == abi.SEEK_END:
+		return size + offset, nil
+	case offset < 0 || offset >= size:
 		return 0, abi.ENXIO
-	case s.Whence == abi.SEEK_DATA: // a file may always claim to have no holes
-		return s.Offset, nil
+	case whence == abi.SEEK_DATA: // a file may always claim to have no holes
+		return offset, nil
 	}
 	return size, nil
 }

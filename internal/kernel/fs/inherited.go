@@ -15,8 +15,7 @@ type HostDescription interface {
 	// Read and Write happen at its offset, and set that of the Call to where that was.
 	Read(t *node.Task, c *caps.Call, size int) ([]byte, error)
 	Write(t *node.Task, c *caps.Call, data []byte) (int, error)
-	Offset(t *node.Task, c *caps.Call) (int64, error)
-	SetOffset(t *node.Task, c *caps.Call, offset int64) error
+	caps.HostShared
 	Syncer
 	LockedOutside
 	Close(n *node.Node)
@@ -50,8 +49,7 @@ func Inherit(n *node.Node, file caps.Ticket, flags uint32, host HostDescription)
 
 // An inheritedCall is the state of a call that takes several others, each of which may be stepped again after it has ended.
 type inheritedCall struct {
-	file, host, offset caps.Call
-	size               *int64
+	file, host caps.Call
 }
 
 func inheritedCallOf(c *caps.Call) *inheritedCall {
@@ -77,31 +75,16 @@ func (f *inherited) Write(t *node.Task, c *caps.Call, data []byte) (int, error) 
 }
 
 // Size implements caps.Sized.
-func (f *inherited) Size(t *node.Task, c *caps.Call) (int64, error) {
-	call := inheritedCallOf(c)
-	if call.size == nil {
-		size, err := f.file.Size(t, &call.file)
-		if err != nil {
-			return 0, err
-		}
-		call.size = &size
-	}
-	return *call.size, nil
-}
+func (f *inherited) Size(t *node.Task, c *caps.Call) (int64, error) { return f.file.Size(t, c) }
 
 // SeekHole implements caps.Sparse.
 func (f *inherited) SeekHole(t *node.Task, c *caps.Call, offset int64, hole bool) (int64, error) {
-	return f.file.SeekHole(t, &inheritedCallOf(c).file, offset, hole)
+	return f.file.SeekHole(t, c, offset, hole)
 }
 
-// HostOffset implements caps.HostShared.
-func (f *inherited) HostOffset(t *node.Task, c *caps.Call) (int64, error) {
-	return f.host.Offset(t, &inheritedCallOf(c).offset)
-}
-
-// SetHostOffset implements caps.HostShared.
-func (f *inherited) SetHostOffset(t *node.Task, c *caps.Call, offset int64) error {
-	return f.host.SetOffset(t, &inheritedCallOf(c).host, offset)
+// SeekOnHost implements caps.HostShared.
+func (f *inherited) SeekOnHost(t *node.Task, c *caps.Call, offset int64, whence int) (int64, error) {
+	return f.host.SeekOnHost(t, c, offset, whence)
 }
 
 // Distant implements caps.Distant.

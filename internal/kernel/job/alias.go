@@ -1,6 +1,7 @@
 package job
 
 import (
+	"slices"
 	"strings"
 
 	"rookery/internal/abi"
@@ -36,6 +37,8 @@ type alias struct {
 type streamName struct {
 	Job    message.JobID
 	Stream message.Stream
+	// Visited says that it is used by a visitor, who must neither hold the job up nor wait long for its client.
+	Visited bool
 }
 
 func (s streamName) Use(use fs.AliasUse) node.Request { return &usingAlias{Name: s, Use: use} }
@@ -69,7 +72,7 @@ func (a *aliasing) step(t *node.Task, j *job, p *proc.Program) error {
 		if !isFile || !named && !file.Linked {
 			continue
 		}
-		alias := fs.Alias{Home: t.Node.ID, HostInode: file.Inode, Stream: streamName{j.id, a.next}}
+		alias := fs.Alias{Home: t.Node.ID, HostInode: file.Inode, Stream: streamName{Job: j.id, Stream: a.next}}
 		if named {
 			if a.path == nil {
 				a.path = newPathFor(p, file.Path)
@@ -83,8 +86,14 @@ func (a *aliasing) step(t *node.Task, j *job, p *proc.Program) error {
 		a.aliases = append(a.aliases, alias)
 	}
 	if len(a.aliases) > 0 {
+		visited := slices.Clone(a.aliases)
+		for i, alias := range visited {
+			name := alias.Stream.(streamName)
+			name.Visited = true
+			visited[i].Stream = name
+		}
+		j.view.Aliases = p.FS.WithAliases(visited).Aliases
 		p.FS, a.aliases = p.FS.WithAliases(a.aliases), nil
-		j.view.Aliases = p.FS.Aliases // for visitors
 	}
 	return nil
 }
@@ -108,9 +117,10 @@ type usingAlias struct {
 	Name streamName
 	Use  fs.AliasUse
 
-	begun bool
-	wait  orderWait
-	call  caps.Call
+	begun    bool
+	wait     orderWait
+	patience grace
+	call     caps.Call
 }
 
 func (u *usingAlias) Serve(t *node.Task) (any, error) {
@@ -120,7 +130,7 @@ func (u *usingAlias) Serve(t *node.Task) (any, error) {
 	}
 	if !u.begun {
 		u.begun, alias.rewritten = true, alias.rewritten || u.Use.Rewrites
-		if u.Use.Opens {
+		if u.Use.Opens && !u.Name.Visited {
 			alias.opens++
 		}
 	}
@@ -129,6 +139,8 @@ func (u *usingAlias) Serve(t *node.Task) (any, error) {
 		return nil, nil
 	case u.Use.Syncs:
 		return nil, out.Sync(t, &u.call)
+	case u.Name.Visited && !u.Use.Rewrites && out.isOverdue(t, &u.patience):
+		return nil, nil
 	}
 	err := u.wait.forFolder(t, out)
 	if u.Use.Opens && err != node.ErrWait {
@@ -143,7 +155,7 @@ func (u *usingAlias) Serve(t *node.Task) (any, error) {
 type aliasClosed struct{ Name streamName }
 
 func (c aliasClosed) Deliver(n *node.Node, _ node.ID) {
-	if _, alias, _ := c.Name.find(n); alias != nil {
+	if _, alias, _ := c.Name.find(n); alias != nil && !c.Name.Visited {
 		alias.opens--
 	}
 }

@@ -126,7 +126,7 @@ func (h *hostCall) step(t *node.Task) error {
 		_ = h.changed.Wait(t)
 		return j.changed.Wait(t)
 	}
-	if h.result.Errno == 0 && (h.request.Kind == message.WriteCall || h.request.Kind == message.LockCall) {
+	if h.result.Errno == 0 && (h.result.Changed || h.request.Kind == message.WriteCall || h.request.Kind == message.LockCall) {
 		return j.checkFolders(t, &h.check)
 	}
 	return nil
@@ -183,17 +183,12 @@ func (d *hostDescription) Write(t *node.Task, c *caps.Call, data []byte) (int, e
 	return count, nil
 }
 
-func (d *hostDescription) Offset(t *node.Task, c *caps.Call) (int64, error) {
-	r, err := d.call(t, c, message.DescriptorCall{Kind: message.TellCall})
+func (d *hostDescription) SeekOnHost(t *node.Task, c *caps.Call, offset int64, whence int) (int64, error) {
+	r, err := d.call(t, c, message.DescriptorCall{Kind: message.SeekCall, Size: offset, Whence: whence})
 	if err != nil {
 		return 0, err
 	}
-	return max(0, r.Offset), nil
-}
-
-func (d *hostDescription) SetOffset(t *node.Task, c *caps.Call, offset int64) error {
-	_, err := d.call(t, c, message.DescriptorCall{Kind: message.SeekCall, Size: offset})
-	return err
+	return r.Offset, nil
 }
 
 func (d *hostDescription) Sync(t *node.Task, c *caps.Call) error {

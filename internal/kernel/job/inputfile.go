@@ -255,7 +255,7 @@ func (f *inputFile) readStream(t *node.Task, offset int64, size int) ([]byte, er
 	in.want(n, size)
 	// What another client joins on may be a pipe, whose writer waits for an answer.
 	if f.head() < end && !in.ended && !(in.other && f.head() > offset) {
-		return nil, in.activity.Wait(t, false)
+		return nil, f.awaitBytes(t)
 	}
 	data := f.behind.Bytes()[f.behind.Len()-int(f.head()-offset):]
 	return data[:min(size, len(data))], nil
@@ -283,7 +283,16 @@ func (f *inputFile) readPiece(t *node.Task, offset int64, size int) ([]byte, err
 		t.Node.TellClient(f.in.client, message.Fetch{Offset: offset})
 		f.asked = true
 	}
-	return nil, f.in.activity.Wait(t, false)
+	return nil, f.awaitBytes(t)
+}
+
+// awaitBytes gives no EINTR, as no file does, unless a client with another input carries the stream on.
+func (f *inputFile) awaitBytes(t *node.Task) error {
+	err := f.in.activity.Wait(t, false)
+	if err == abi.ERESTARTSYS && !f.in.other {
+		return abi.ERESTARTNOINTR
+	}
+	return err
 }
 
 // arrive drops a piece that was not asked for.

@@ -142,19 +142,27 @@ func (f *outputFile) refresh(t *node.Task, c *caps.Call) error {
 		return err
 	}
 	f.ask(t.Node, 0, 0)
-	call.grace.begin(t)
-	deadline := call.grace.endsAt
-	if f.question != nil {
-		deadline = f.question.askedAt + clientGrace
-		if f.question != call.earlier {
-			call.own = f.question
-		}
+	if f.question != nil && f.question != call.earlier {
+		call.own = f.question
 	}
-	if t.Node.Now() >= deadline {
+	if f.isOverdue(t, &call.grace) {
 		return nil
 	}
-	_ = t.WakeAt(deadline)
 	return f.wait(t)
+}
+
+// isOverdue reports whether the client has had its time to answer. If not, the task is woken when it has.
+func (f *outputFile) isOverdue(t *node.Task, g *grace) bool {
+	g.begin(t)
+	deadline := g.endsAt
+	if f.question != nil {
+		deadline = f.question.askedAt + clientGrace
+	}
+	if t.Node.Now() >= deadline {
+		return true
+	}
+	_ = t.WakeAt(deadline)
+	return false
 }
 
 // answered drops an answer that was not asked for.
@@ -271,15 +279,20 @@ func (f *outputFile) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 	return stat, err
 }
 
-// HostOffset implements caps.HostShared.
-func (f *outputFile) HostOffset(t *node.Task, c *caps.Call) (int64, error) {
-	err := f.refresh(t, c)
-	return f.state.Offset, err
-}
-
-// SetHostOffset implements caps.HostShared.
-func (f *outputFile) SetHostOffset(t *node.Task, c *caps.Call, offset int64) error {
-	return f.record(t, c, message.Edit{Kind: message.Seek, Position: offset}, nil)
+// SeekOnHost implements caps.HostShared.
+func (f *outputFile) SeekOnHost(t *node.Task, c *caps.Call, offset int64, whence int) (int64, error) {
+	if err := f.refresh(t, c); err != nil {
+		return 0, err
+	}
+	target, err := caps.SeekTarget(offset, whence, f.state.Offset, f.state.Size)
+	if err != nil || target < 0 || target == f.state.Offset {
+		return target, err
+	}
+	edit := message.Edit{Kind: message.Seek, Position: target}
+	if whence == abi.SEEK_CUR || whence == abi.SEEK_END {
+		edit.Whence, edit.Length = uint8(whence), offset
+	}
+	return target, f.record(t, c, edit, nil)
 }
 
 // Write is never short for want of room, and knows no EAGAIN, as on any file.

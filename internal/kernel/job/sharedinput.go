@@ -17,8 +17,8 @@ type sharedInput struct {
 
 // sharing is the state of a call that takes several others, each of which may be stepped again after it has ended.
 type sharing struct {
-	order              orderWait
-	size, offset, call caps.Call
+	order orderWait
+	call  caps.Call
 }
 
 func sharingOf(c *caps.Call) *sharing {
@@ -45,17 +45,11 @@ func (f *sharedInput) Read(t *node.Task, c *caps.Call, size int) ([]byte, error)
 	return data, err
 }
 
-// Size implements caps.Sized.
-func (f *sharedInput) Size(t *node.Task, c *caps.Call) (int64, error) {
-	return f.inputFile.Size(t, &sharingOf(c).size)
-}
-
-// HostOffset implements caps.HostShared.
-func (f *sharedInput) HostOffset(t *node.Task, c *caps.Call) (int64, error) {
-	return f.host.Offset(t, &sharingOf(c).offset)
-}
-
-// SetHostOffset implements caps.HostShared.
-func (f *sharedInput) SetHostOffset(t *node.Task, c *caps.Call, offset int64) error {
-	return f.host.SetOffset(t, &sharingOf(c).call, offset)
+// SeekOnHost implements caps.HostShared.
+func (f *sharedInput) SeekOnHost(t *node.Task, c *caps.Call, offset int64, whence int) (int64, error) {
+	s := sharingOf(c)
+	if err := s.order.forInput(t, f.inputFile); err != nil {
+		return 0, err
+	}
+	return f.host.SeekOnHost(t, &s.call, offset, whence)
 }

@@ -32,9 +32,9 @@ type router struct {
 
 type gateway struct {
 	peer machine.Peer
-	// probed says that it has yet to answer a netmsg.Probe.
-	stays, probed bool
-	connections   int
+	// probed says that it has yet to answer a netmsg.Probe, and leaving that it stays, and has been dismissed.
+	stays, probed, leaving bool
+	connections            int
 }
 
 // OpenNetwork is called at a new job's anchor. The result is for the sockets that the job makes.
@@ -80,7 +80,10 @@ func CloseNetwork(n *node.Node, job uint64) []string {
 		return nil
 	}
 	r.ended = true
-	r.stopExpecting()
+	if !slices.ContainsFunc(r.gateways, func(g *gateway) bool { return g.stays }) {
+		r.stopExpecting()
+	}
+	r.probe(n)
 	for _, g := range r.gateways {
 		n.TellClient(g.peer, netmsg.JobEnded{})
 	}
@@ -108,12 +111,18 @@ func routerNamed(n *node.Node, network node.Name) *router {
 	return findRouter(n, func(r *router) bool { return r.rules.Name == network })
 }
 
-// retire lets go of what an ended job no longer needs.
+// retire lets go of what an ended job no longer needs. A passing gateway goes last, since its command ends with it.
 func (r *router) retire(n *node.Node) {
 	if !r.ended {
 		return
 	}
-	r.dismiss(n, func(g *gateway) bool { return g.connections == 0 })
+	for _, g := range r.gateways {
+		if g.stays && g.connections == 0 && !g.leaving {
+			g.leaving = true
+			n.TellClient(g.peer, netmsg.Dismissed{})
+		}
+	}
+	r.dismiss(n, func(g *gateway) bool { return !g.stays && g.connections == 0 && !r.awaitsStayer(n) })
 	if state := part.Of(n); len(r.gateways) == 0 {
 		state.routers = slices.DeleteFunc(state.routers, func(other *router) bool { return other == r })
 	}
@@ -144,17 +153,18 @@ func refuse(n *node.Node, connection node.Name, why abi.Errno) {
 // AddGateway takes an attachment's offer.
 func AddGateway(n *node.Node, from machine.Peer, offer netmsg.Offer) {
 	r := routerOf(n, offer.Job)
-	if r == nil || r.ended || part.Of(n).served[from] != nil {
+	if r == nil || r.ended && offer.Stays || part.Of(n).served[from] != nil {
 		n.TellClient(from, netmsg.Dismissed{})
 		return
 	}
 	at := 0
-	if !offer.Again {
+	if !offer.Again && !r.ended {
 		r.dismiss(n, func(g *gateway) bool { return !g.stays && !offer.Stays })
 		at = len(r.gateways)
 	}
 	r.gateways, part.Of(n).served[from] = slices.Insert(r.gateways, at, &gateway{peer: from, stays: offer.Stays}), r
 	r.sendWaiting(n)
+	r.retire(n)
 }
 
 // RemoveGateway is for any attachment that has ended.

@@ -27,27 +27,42 @@ func ExpectGateway(n *node.Node, job uint64) {
 }
 
 // choose returns a passing gateway for a new connection, or nil if that must wait.
-func (r *router) choose(n *node.Node) *gateway {
-	var stayer, passing *gateway
+func (r *router) choose(n *node.Node) (passing *gateway) {
 	for _, g := range r.gateways {
-		if g.stays {
-			stayer = g
-		} else {
+		if !g.stays {
 			passing = g
 		}
 	}
-	if stayer != nil && !stayer.probed {
-		stayer.probed, r.stayerDue = true, n.Now()+stayerPatience
-		n.TellClient(stayer.peer, netmsg.Probe{})
+	if r.probe(n); passing == nil || r.expectsStayer(n) {
+		return nil
 	}
-	if passing == nil || n.Now() >= r.stayerDue {
-		return passing
+	return passing
+}
+
+func (r *router) probe(n *node.Node) {
+	for _, g := range r.gateways {
+		if g.stays && !g.probed {
+			g.probed, r.stayerDue = true, n.Now()+stayerPatience
+			n.TellClient(g.peer, netmsg.Probe{})
+		}
+	}
+}
+
+// expectsStayer reports whether that still has time to come or to answer. If so, a timer ends the wait.
+func (r *router) expectsStayer(n *node.Node) bool {
+	if n.Now() >= r.stayerDue {
+		return false
 	}
 	if r.timer == nil {
 		r.timer = &stayerTimer{router: r}
 		n.Spawn(r.timer)
 	}
-	return nil
+	return true
+}
+
+// awaitsStayer reports whether one that is not silent may still be writing out what an ended job has sent. It leaves when it has.
+func (r *router) awaitsStayer(n *node.Node) bool {
+	return slices.ContainsFunc(r.gateways, func(g *gateway) bool { return g.stays && (!g.probed || r.expectsStayer(n)) })
 }
 
 // TakeProbe takes an attachment's answer to a netmsg.Probe.
@@ -87,5 +102,6 @@ func (s *stayerTimer) Serve(t *node.Task) (any, error) {
 	}
 	r.timer = nil
 	r.sendWaiting(t.Node)
+	r.retire(t.Node)
 	return nil, nil
 }

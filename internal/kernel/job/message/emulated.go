@@ -43,6 +43,7 @@ type DescriptorCall struct {
 	Descriptor int
 	Kind       CallKind
 	Size       int64
+	Whence     int
 	Bytes      []byte
 	// Appends is the job's O_APPEND, for a write.
 	Appends bool
@@ -56,8 +57,7 @@ type CallKind uint8
 const (
 	ReadCall  CallKind = iota // of up to Size bytes
 	WriteCall                 // of those of the Bytes that go before the position Size
-	TellCall                  // only gives the offset
-	SeekCall                  // to Size
+	SeekCall                  // by Size, from Whence
 	SyncCall
 	LockCall
 	CloseCall // of the descriptor and its copies
@@ -69,6 +69,8 @@ type DescriptorResult struct {
 	Errno  abi.Errno
 	// Offset is the description's, after the call.
 	Offset int64
+	// Changed says that the file is not as the last call left it, so the job may now know more of it than its folder does.
+	Changed bool
 	// Bytes have been read, or Count of them written. Obstacle is as in OutputState.
 	Bytes    []byte
 	Count    int

@@ -25,7 +25,10 @@ type OutputFile struct {
 // An Edit has Data do something else to an OutputFile than a plain write does. Edits are a part of their stream, so they
 // come once and in order with it. One that writes nothing takes up one byte of the stream, which has no meaning.
 type Edit struct {
-	Kind             EditKind
+	Kind EditKind
+	// Whence may be SEEK_CUR or SEEK_END, for a Seek. The job's own description then moves by Length from there, since other
+	// commands share it. Any other file follows the job to Position.
+	Whence           uint8
 	Position, Length int64
 }
 
