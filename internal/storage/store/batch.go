@@ -76,16 +76,11 @@ func (s Store) inHeldBatch(fill func(*batch) error) error {
 
 // sync syncs and closes the open files, if there are at least so many. It returns the first failure that there has been.
 func (b *batch) sync(least int) error {
-	var files []*os.File
-	b.mu.Lock()
-	if len(b.open) >= least {
-		files, b.open = b.open, nil
-	}
-	b.mu.Unlock()
-	err := hostfile.SyncAndClose(files)
-	b.mu.Lock()
+	b.mu.Lock() // so the other writers wait, and open no more
 	defer b.mu.Unlock()
-	b.failure = cmp.Or(b.failure, err)
+	if len(b.open) >= least {
+		b.failure, b.open = cmp.Or(b.failure, hostfile.SyncAndClose(b.open)), nil
+	}
 	return b.failure
 }
 
