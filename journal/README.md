@@ -159,6 +159,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [views.md](views.md): looking into running jobs, and several users.
 - [round-trips-to-folders.md](round-trips-to-folders.md): what a script pays in a live folder, and why `tar x` stays slow.
 - [one-file-two-roads.md](one-file-two-roads.md): a stream that is also a file of the job's folder, and descriptors that are shared with the host.
+- [when-a-cached-name-is-valid.md](when-a-cached-name-is-valid.md): what the chip may believe of a folder, and why each open asks the host.
 - [carried-files.md](carried-files.md): how an archive carries the files that only a job has.
 
 ## Knowing that it works

@@ -25,16 +25,19 @@ func TestAnInheritedDescriptorIsTheHostsOwn(t *testing.T) {
 		"a program":             `d exec 3<$D >/dev/null; echo $?`,
 		"flock": `(flock 3; d flock; d flock 3>f; d unlock; flock -n f echo free) 3>f
 			(d flock; flock -n f echo free || echo held) 3>f; flock -n f echo free`,
-		"a close": `mkfifo go; : >f; (exec $Q $D flock close wait 3<f) <go | { exec 4>go; read x; flock -w 60 f echo free; echo >&4; }`,
-		"records": `(d ofd; d ofd posix 3>f; d ofd posix) 3>f; d posix 3>f`,
+		"a close":                          `mkfifo go; : >f; (exec $Q $D flock close wait 3<f) <go | { exec 4>go; read x; flock -w 60 f echo free; echo >&4; }`,
+		"a close, and then a lock by name": `: >out; (exec $Q $D flock pause go handover f 3>f >out) & until read x <out; do sleep 0.02; done
+			kill -STOP $!; : >go; sleep 1; kill -CONT $!; wait $!; cat out`,
+		"records":                          `(d ofd; d ofd posix 3>f; d ofd posix) 3>f; d posix 3>f`,
 	} {
 		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, "D="+program+"; d() { $Q $D \"$@\"; }\n"+script) })
 	}
 }
 
-func TestAReadOfAStdinFileIsNotInterrupted(t *testing.T) {
+func TestAStdinFileUnderExecIsAFile(t *testing.T) {
 	t.Parallel()
 	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/descriptors.c")
-	script := "truncate -s 20000000 f; " + chip.Binary.Path + " exec --state " + chip.State + " " + program + " stdin harried <f"
-	expect(t, "the bytes that were read", onHost(t, t.TempDir(), script), "20000000 ")
+	job := chip.Binary.Path + " exec --dir . --state " + chip.State + " " + program
+	expect(t, "reads under signals", onHost(t, t.TempDir(), "truncate -s 20000000 f; "+job+" stdin harried <f"), "20000000 ")
+	expect(t, "mappings around a write by name", onHost(t, t.TempDir(), "echo abc >f; "+job+" stdin map overwrite f map <f"), "abc 1 Obc ")
 }

@@ -68,6 +68,14 @@ END
 	likeTheHost(t, chip, inFolder+`echo 1 >list; job 'while read x; do touch $x; [ $x -gt 9 ] || echo $((x + 1)); done' <list >>list; cat list`)
 }
 
+func TestInputFromAFileComesAfterTheHostsEarlierChanges(t *testing.T) {
+	t.Parallel()
+	likeTheHost(t, up(t, 3), `echo 100 >data; : >list
+		(until [ -e ready ]; do sleep 0.02; done; for i in $(seq 101 150); do echo $i 1<>data; echo $i; sleep 0.01; done) >>list &
+		${job:+$job --dir . --} perl -e 'open L, ">>list"; open D, "data"; open R, ">ready"; $old = 0;
+			until ($in == 150) { sysread STDIN, $in, 4 or next; sysseek D, 0, 0; sysread D, $data, 4; $old += $data < $in } print $old' <list; wait`)
+}
+
 func TestAVisitorFindsTheOutputOfItsJobByName(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()

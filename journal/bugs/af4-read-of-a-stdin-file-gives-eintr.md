@@ -8,6 +8,6 @@
 
 **Fix.** It is begun again after the handler.
 
-**Test.** `TestAReadOfAStdinFileIsNotInterrupted`.
+**Test.** `TestAStdinFileUnderExecIsAFile`.
 
 **Cost.** None.

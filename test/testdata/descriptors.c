@@ -63,6 +63,10 @@ int main(int argc, char **argv) {
         else if (IS("follow")) tell(follow());
         else if (IS("harried")) tell(harried());
         else if (IS("noappend")) tell(fcntl(3, F_SETFL, 0));
+        else if (IS("handover")) {
+            int named = open(*next++, O_RDWR);
+            tell(close(3) ?: flock(named, LOCK_EX | LOCK_NB));
+        } else if (IS("overwrite")) tell(write(open(*next++, O_WRONLY), "O", 1));
         else if (IS("stdout")) dup2(1, 3);
         else if (IS("stdin")) dup2(0, 3);
         else if (IS("long")) tell(write(3, memset(buffer, 'x', sizeof buffer), sizeof buffer));

@@ -46,7 +46,7 @@ func (s *session) realPath(name string) string {
 // folderOf returns the folder that has a real path of the job's, or nil, and the rest of the path.
 func (s *session) folderOf(real string) (_ *hostFolder, local string) {
 	for _, f := range slices.Backward(s.folders) { // a mount comes after those that it is in
-		if hostfile.Within(real, f.guest) {
+		if real != "" && hostfile.Within(real, f.guest) {
 			return f, strings.TrimPrefix(real[len(f.guest):], "/")
 		}
 	}

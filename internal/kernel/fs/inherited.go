@@ -18,7 +18,7 @@ type HostDescription interface {
 	caps.HostShared
 	Syncer
 	LockedOutside
-	Close(n *node.Node)
+	Close(t *node.Task, c *caps.Call) error
 }
 
 // An inherited is a regular file of a live folder that a job has been given open.
@@ -118,8 +118,10 @@ func (f *inherited) Unlock(t *node.Task, c *caps.Call, process int32, through no
 	return f.handle.Unlock(t, c, process, through)
 }
 
-func (f *inherited) Close(t *node.Task, _ *caps.Call) error {
+func (f *inherited) Close(t *node.Task, c *caps.Call) error {
+	if err := f.host.Close(t, c); err != nil {
+		return err
+	}
 	f.keeps.Drop(t.Node)
-	f.host.Close(t.Node)
 	return nil
 }

@@ -113,8 +113,7 @@ type inputGate struct {
 
 // admit passes a message on to the job, at once or when the chip has caught up with the host.
 func (c *client) admit(n *node.Node, m any) {
-	switch m.(type) {
-	case message.Data, message.End, message.Signal, message.Size, message.RecallInput, message.InputWaits, message.Measured:
+	if isInput(m) {
 		if c.gate == nil && len(c.job.folders) > 0 && c.job.stage <= draining {
 			c.gate = &inputGate{client: c}
 			n.Spawn(c.gate)
@@ -125,6 +124,16 @@ func (c *client) admit(n *node.Node, m any) {
 		}
 	}
 	c.receive(n, m)
+}
+
+func isInput(m any) bool {
+	switch m := m.(type) {
+	case message.Data, message.Piece, message.End, message.Signal, message.Size, message.RecallInput, message.InputWaits, message.Measured:
+		return true
+	case message.OutputState:
+		return len(m.Bytes) > 0
+	}
+	return false
 }
 
 func (g *inputGate) Serve(t *node.Task) (any, error) {

@@ -136,6 +136,7 @@ func (h *hostCall) step(t *node.Task) error {
 type hostDescription struct {
 	job    *job
 	number int
+	locked bool // by the job, at some time
 }
 
 // call makes the call once, however often it is stepped. Once that has been sent it cannot begin again, so a signal waits for the client.
@@ -197,6 +198,7 @@ func (d *hostDescription) Sync(t *node.Task, c *caps.Call) error {
 }
 
 func (d *hostDescription) LockOutside(t *node.Task, c *caps.Call, l fs.OutsideLock) (abi.Flock, error) {
+	d.locked = true
 	r, err := d.call(t, c, message.DescriptorCall{Kind: message.LockCall, Lock: fileLockOf(l)})
 	if r == nil {
 		return abi.Flock{}, err
@@ -205,8 +207,14 @@ func (d *hostDescription) LockOutside(t *node.Task, c *caps.Call, l fs.OutsideLo
 }
 
 // Close lets the description's locks go, if no program of the host's has it too.
-func (d *hostDescription) Close(n *node.Node) {
-	if d.job.stage == running {
-		n.Spawn(&hostCall{job: d.job, request: message.DescriptorCall{Descriptor: d.number, Kind: message.CloseCall}})
+func (d *hostDescription) Close(t *node.Task, c *caps.Call) error {
+	if c.State == nil && d.job.stage == running {
+		h := &hostCall{job: d.job, request: message.DescriptorCall{Descriptor: d.number, Kind: message.CloseCall}}
+		c.State = h
+		t.Node.Spawn(h)
 	}
+	if h, asked := c.State.(*hostCall); asked && d.locked && !h.done {
+		return h.waiters.Wait(t)
+	}
+	return nil
 }

@@ -324,10 +324,10 @@ func (f *inputFile) orphan(n *node.Node) {
 
 // mappingInput is how far a Map has got.
 type mappingInput struct {
-	write  *caps.Write // of a piece, to
-	to     caps.Cap
-	filled bool
-	call   caps.Call
+	write         *caps.Write // of a piece, to
+	to            caps.Cap
+	begun, filled bool
+	measure, call caps.Call
 }
 
 // Map implements caps.Mapper. Pages need a home on the chip, so the whole file is fetched, but only for a job that maps it.
@@ -336,7 +336,13 @@ func (f *inputFile) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 		c.State = &mappingInput{call: caps.Call{Shared: c.Shared}}
 	}
 	m := c.State.(*mappingInput)
-	if !m.filled {
+	if !m.begun && f.mayBeRewritten() && f.canMeasure() {
+		if err := f.measure(t, &m.measure); err != nil {
+			return vm.Source{}, err
+		}
+		f.copied, f.hasPiece = 0, false
+	}
+	if m.begun = true; !m.filled {
 		if err := f.fillCopy(t, &c.Ask, m); err == abi.ERESTARTSYS {
 			return vm.Source{}, abi.ERESTARTNOINTR // mmap knows no EINTR, and what has been copied stays
 		} else if err != nil {

@@ -1,0 +1,15 @@
+# af10: a new mapping of stdin showed old bytes
+
+**How it showed.** The job mapped stdin, wrote to the file by name, and mapped it again. 0b1bbdee had it.
+
+**Found by** a model that tested the fixes of the clients and connectors.
+
+**Cause.** The copy that mappings show was filled once.
+
+**Fix.** It is filled again for each mapping, once the job may have changed the file.
+
+**Left, by reading.** A mapping that was made before the write shows it only once another is made.
+
+**Test.** `TestAStdinFileUnderExecIsAFile`.
+
+**Cost.** Each such mapping fetches the whole file.
