@@ -49,6 +49,9 @@ func (s *server) hasUnseenBytes(t foldermsg.Target, f file) (bool, error) {
 func (s *server) isUnwritten(t foldermsg.Target, st status) bool {
 	_, chipsOwn := s.ledger.left[t.Handle]
 	chipsOwn = chipsOwn || s.unlinked[st.id] == st.version
+	if s.isExpected(t, st) && isToldAs(st.version, s.expected(t).Version) {
+		return true
+	}
 	return s.isSeen(t, st) || sameWrites(st.version, s.expected(t).Version) && (chipsOwn && s.isExpected(t, st) || s.top.id != s.folder.Top)
 }
 

@@ -96,9 +96,18 @@ func (a *attempt) noteWritten(before, now status, known bool) {
 // versionOf is the version that the chip is told. It differs from the host's after a change that has left that alone.
 func (s *server) versionOf(st status) foldermsg.Version {
 	if c := s.copies[st.id]; c.version == st.version {
-		st.version.Ctime -= c.silentChanges
+		st.version.Ctime -= c.silentChanges % silentVersions
 	}
 	return st.version
+}
+
+// silentVersions is in nanoseconds, and less than it takes to write a file and set its time back.
+const silentVersions = 1000
+
+// isToldAs reports whether some server's versionOf may have made one version of the host's into another. Each server counts silent
+// changes by itself, so where folders overlap the chip can have either count.
+func isToldAs(hosts, told foldermsg.Version) bool {
+	return sameWrites(hosts, told) && told.Ctime <= hosts.Ctime && told.Ctime > hosts.Ctime-silentVersions
 }
 
 func (s *server) stateOf(st status) foldermsg.State {
