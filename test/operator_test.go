@@ -330,15 +330,31 @@ func TestARestartEndsWhenItsKeeperIsDrained(t *testing.T) {
 	restart.ends(125, "is no member")
 }
 
-func TestDownSaysWhatItCannotKnow(t *testing.T) {
+func TestDownSeesThatHostsOfItsOwnMachineHaveStopped(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, threeKernels)
+	c.running[2].kill()
+	run(t, on(t, c.hosts[0], "down"))
+	c.running[0].ends(0)
+	c.running[1].ends(0)
+	for _, host := range c.hosts {
+		run(t, on(t, host, "down"))
+	}
+}
+
+// The command is not shown this machine's sockets, as if it came through a tunnel from another.
+func TestDownFailsForWhatItCannotKnow(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	c := newCluster(t, 3, threeKernels)
 	c.stop(2)
-	first := begin(t, on(t, c.hosts[0], "down"))
-	if first.ends(0, "host h2 refuses", "firewall"); strings.Contains(first.stderr.String(), "h1") {
-		t.Errorf("it doubts a host that has answered: %s", &first.stderr)
+	down := on(t, c.hosts[0], "down")
+	blind := exec.CommandContext(within(t, 1), "unshare", append([]string{"-Urm", "sh", "-ec", `mount --bind "$0" /proc/$$/net; exec "$@"`, t.TempDir()}, down.Args...)...)
+	blind.Env = down.Env
+	s := begin(t, blind)
+	if s.ends(125, "refused by h2", "firewall"); strings.Contains(s.stderr.String(), "h1") {
+		t.Errorf("it doubts a host that has answered: %s", &s.stderr)
 	}
 	c.running[0].ends(0)
 	c.running[1].ends(0)
-	begin(t, on(t, c.hosts[0], "down")).ends(0, "no host that is known", "have joined since")
 }

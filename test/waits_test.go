@@ -52,7 +52,7 @@ func TestRestartedHostsWaitIfOneIsAwayAndAnothersDiskIsBad(t *testing.T) {
 	c.waitsForHost(4)
 }
 
-func TestDownWarnsOfALivingHostBehindAFirewall(t *testing.T) {
+func TestDownFailsForALivingHostBehindAFirewall(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, threeKernels)
 	c.stop(2)
@@ -60,14 +60,14 @@ func TestDownWarnsOfALivingHostBehindAFirewall(t *testing.T) {
 		c.move(host) // only the host that starts next reads this, so its connections are refused both ways
 	}
 	c.start(2).awaitSaid("runs")
-	begin(t, on(t, c.hosts[0], "down")).ends(0, "host h2 refuses", "firewall")
+	begin(t, on(t, c.hosts[0], "down")).ends(125, "host h2 still runs", "firewall")
 	c.running[0].ends(0)
 	c.running[1].ends(0)
 	run(t, on(t, c.hosts[2], "down"))
 	c.running[2].ends(0)
 }
 
-func TestDownWarnsOfALivingChipWhoseHostsHaveAllBeenReplaced(t *testing.T) {
+func TestDownFailsForALivingChipWhoseHostsHaveAllBeenReplaced(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 7\n")
 	c.stop(0)
@@ -79,6 +79,6 @@ func TestDownWarnsOfALivingChipWhoseHostsHaveAllBeenReplaced(t *testing.T) {
 		run(t, on(t, c.hosts[successor], "hosts", "remove", fmt.Sprint("h", old)))
 		c.stop(old)
 	}
-	begin(t, on(t, c.hosts[0], "down")).ends(0, "no host that is known", "have joined since")
+	begin(t, on(t, c.hosts[0], "down")).ends(125, "still runs", "have joined since")
 	expect(t, "a job on the new hosts", run(t, on(t, c.hosts[6], "exec", "echo", "ran")), "ran\n")
 }

@@ -91,7 +91,7 @@ func downCommand() *cobra.Command {
 			return err
 		}
 		defer showProgress("waiting for the instances to sync their disks")()
-		return c.DownWith(cmd.Context(), func(doubt string) { say("%s", doubt) })
+		return c.DownAndWait(cmd.Context())
 	}
 	return cmd
 }

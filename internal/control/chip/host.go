@@ -67,6 +67,10 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	if err := c.noteCandidacy(o.process); err != nil {
 		return err
 	}
+	defer o.presence.end()
+	if err := o.presence.show(c, o.process); err != nil {
+		return err
+	}
 	o.chip.Store(c)
 	// The RPC server stays open while the instances stop, so that they can still reach each other.
 	open, hangUp := context.WithCancel(context.WithoutCancel(ctx))
@@ -85,6 +89,7 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	beginAgain := func() (err error) {
 		closeRPCServer()
 		<-closed
+		o.presence.end()
 		if s.Listener, err = net.Listen("tcp", s.Listener.Addr().String()); err != nil {
 			return err
 		}
@@ -254,7 +259,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.createShare(), c.publishAddresses(c.Moves), c.processes().LiftHolds(), hostfile.Remove(c.Path("faults.json"))); err != nil {
+	if err := errors.Join(o.presence.show(&c, o.process), c.createShare(), c.publishAddresses(c.Moves), c.processes().LiftHolds(), hostfile.Remove(c.Path("faults.json"))); err != nil {
 		return nil, err
 	}
 	c.CountStart()

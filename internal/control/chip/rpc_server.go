@@ -27,6 +27,7 @@ type rpcServer struct {
 	// succession is the last that the folder had recorded when this server began.
 	succession Succession
 	passes     passes
+	presence   presence
 	busy       sync.RWMutex // read-locked by an RPC that must be answered before the host ends
 }
 

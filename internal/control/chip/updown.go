@@ -149,16 +149,14 @@ func (c *Chip) downOnFailure(ctx context.Context, err error) error {
 	return err
 }
 
-// Down stops the chip's processes. Guests are not told, and carry on after Up.
+// Down stops the chip's processes. Guests are not told, and carry on after Up. It fails unless every member is known to have stopped.
 // It does not wait for the hosts themselves to end, so one of them may call it.
 func (c *Chip) Down(ctx context.Context) error {
-	return c.takeDown(ctx, func(string) {}, func(context.Context, int) error { return nil })
+	return c.takeDown(ctx, func(context.Context, int) error { return nil })
 }
 
-// DownWith is Down, and returns when the hosts' ports are free. It tells of hosts that it takes to have stopped, and cannot know to have.
-func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
-	return c.takeDown(ctx, say, c.awaitPort)
-}
+// DownAndWait is Down, and returns when the hosts' ports are free.
+func (c *Chip) DownAndWait(ctx context.Context) error { return c.takeDown(ctx, c.awaitPort) }
 
 // awaitPort returns when a host that has been taken down answers no more, or has been started again.
 func (c *Chip) awaitPort(ctx context.Context, host int) error {
@@ -176,7 +174,7 @@ func (c *Chip) awaitPort(ctx context.Context, host int) error {
 }
 
 // takeDown calls stopped for each host whose instances have, before it stops the relay that leads there.
-func (c *Chip) takeDown(ctx context.Context, say func(string), stopped func(ctx context.Context, host int) error) error {
+func (c *Chip) takeDown(ctx context.Context, stopped func(ctx context.Context, host int) error) error {
 	if len(c.Hosts) == 0 {
 		return c.processes().Down(ctx)
 	}
@@ -186,10 +184,11 @@ func (c *Chip) takeDown(ctx context.Context, say func(string), stopped func(ctx 
 		_, own := c.ask(ctx, c.Here, rpc{Verb: down})
 		return errors.Join(err, own)
 	}
+	allHere := c.isAllHere(heartbeats)
 	hidden := c.peers().stillHeard(ctx, heartbeats, refusing)
 	// A host that others are reached through goes after them. Or else their refusal to be reached would pass for their end.
 	r, relays := c.Membership(), c.relays(ctx)
-	errs, unheard := make([]error, r.Hosts()), make([]bool, r.Hosts())
+	errs, unheard, obeyed := make([]error, r.Hosts()), make([]bool, r.Hosts()), make([]bool, r.Hosts())
 	takeDown := func(host int) {
 		ask, asking, member := c.ask, ctx, r.Layout().IsMember(host)
 		if host == c.Here && c.Exclusively(c.processes().MarkDown) != nil { // `rookery host` has no other way to learn of it
@@ -208,18 +207,18 @@ func (c *Chip) takeDown(ctx context.Context, say func(string), stopped func(ctx 
 		c.Instances().Knowing(o.Decrees)
 		switch refused := errors.Is(err, syscall.ECONNREFUSED); {
 		case err == nil:
-			errs[host] = stopped(ctx, host)
+			errs[host], obeyed[host] = stopped(ctx, host), true
 		case refused && slices.Contains(hidden, host):
-			errs[host] = fmt.Errorf("host %s still runs, but takes no new connection, as behind a firewall: stop it there (%w)", c.HostName(host), err)
+			errs[host] = c.errBehindFirewall(host)
 		case member && !refused:
 			errs[host] = err
 		case member:
-			unheard[host] = true
+			unheard[host] = !obeyed[host]
 		}
 		if err != nil && host != c.Here {
 			told, err := c.downAtFormerAddresses(ctx, r, host)
 			if errs[host] = errors.Join(errs[host], err); told {
-				errs[host], unheard[host] = err, false
+				errs[host], unheard[host], obeyed[host] = err, false, true
 			}
 		}
 	}
@@ -237,7 +236,7 @@ func (c *Chip) takeDown(ctx context.Context, say func(string), stopped func(ctx 
 	for known := r.Len(); known < c.Membership().Len(); known = r.Len() {
 		r = c.Membership()
 		for len(errs) < r.Hosts() {
-			errs, unheard = append(errs, nil), append(unheard, false)
+			errs, unheard, obeyed = append(errs, nil), append(unheard, false), append(obeyed, false)
 		}
 		for host := range errs {
 			if slices.ContainsFunc(r.Decrees()[known:], func(d members.Decree) bool { return d.Wish.Host == host && d.Wish.Wanted }) {
@@ -245,15 +244,16 @@ func (c *Chip) takeDown(ctx context.Context, say func(string), stopped func(ctx 
 			}
 		}
 	}
-	for host, is := range unheard {
+	return errors.Join(errors.Join(errs...), c.checkStopped(ctx, placesOf(unheard), placesOf(obeyed), allHere))
+}
+
+func placesOf(marked []bool) (hosts []int) {
+	for host, is := range marked {
 		if is {
-			say(fmt.Sprintf("host %s refuses the connection, and is taken to have stopped: if it is behind a firewall, stop it there", c.HostName(host)))
+			hosts = append(hosts, host)
 		}
 	}
-	if slices.Contains(unheard, true) && !slices.ContainsFunc(heartbeats, func(p *heartbeat) bool { return p != nil }) {
-		say(fmt.Sprintf("no host that is known in %s answers: if others have joined since its own last ran, use the state of one of those", c.State))
-	}
-	return errors.Join(errs...)
+	return hosts
 }
 
 // downAtFormerAddresses is for a host that `hosts add` has given another address. It runs on where it was until it is started again.

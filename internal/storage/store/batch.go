@@ -94,6 +94,11 @@ func (b *batch) commit() error {
 		return err
 	}
 	b.hold.Files(slices.Collect(maps.Keys(b.pending))...)
+	if len(b.pending) == 0 {
+		return nil
+	}
+	lock, _ := lockFolder(b.store.path("objects"), unix.LOCK_SH) // where it cannot be had, putAside cannot have its own
+	defer lock.Close()
 	for h, tmp := range b.pending {
 		if err := os.Rename(tmp, b.store.object(h)); err != nil {
 			return err
@@ -107,8 +112,8 @@ func (b *batch) has(h image.Hash) bool {
 	b.mu.Lock()
 	_, ok := b.pending[h]
 	b.mu.Unlock()
-	if b.hold.Files(h); !ok && b.wary {
-		b.store.removeIfDamaged(h)
+	if b.hold.Files(h); !ok && b.wary && b.store.removeIfDamaged(h) {
+		return false
 	}
 	return ok || b.store.Has(h)
 }

@@ -318,7 +318,7 @@ func (d *Disk) readLocked(h image.Hash) (*loadedFile, error) {
 	if err != nil {
 		return nil, unreadable(err)
 	} else if !intact {
-		from.removeDamaged(h)
+		from.removeIfDamaged(h)
 		return nil, errDamaged
 	}
 	f := newLoadedFile(data, func() { d.unmap(data) })
@@ -338,12 +338,6 @@ func (d *Disk) readLocked(h image.Hash) (*loadedFile, error) {
 func (d *Disk) unmap(data []byte) {
 	_ = unix.Munmap(data[:cap(data)]) // a failure only wastes room
 	d.mappings.Add(-1)
-}
-
-// removeDamaged lets the next import put a file in again. What is left of it may be all that there is, and stays
-// for a day, or until Prune. If this fails, the next reader finds the damage too.
-func (s Store) removeDamaged(h image.Hash) {
-	_ = os.Rename(s.object(h), s.path("tmp", "damaged-"+h.String()))
 }
 
 func (d *Disk) mayMap(size int64) bool {

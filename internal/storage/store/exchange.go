@@ -51,7 +51,7 @@ func (s Store) sendOne(w io.Writer, h image.Hash) error {
 		return io.ErrUnexpectedEOF
 	}
 	if err == nil && sent != h && info.Mode().IsRegular() { // the receiver refuses it, and must not be offered it for ever
-		s.removeDamaged(h)
+		s.putAside(h, info)
 	}
 	return err
 }
@@ -261,7 +261,7 @@ func (s Store) readTree(h image.Hash) (*image.Tree, error) {
 		return nil, unreadable(err)
 	}
 	if s.checkCopy(h, index) == nil {
-		s.removeDamaged(h)
+		s.removeIfDamaged(h)
 		return nil, fmt.Errorf("%s: %w", s.object(h), errDamaged)
 	}
 	return image.Open(index)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -161,6 +162,15 @@ func flock(f *os.File, how int) error {
 	for {
 		if err := unix.Flock(int(f.Fd()), how); err != unix.EINTR {
 			return err
+		}
+	}
+}
+
+// lockFolderWithin takes an exclusive lock, or fails with EWOULDBLOCK.
+func lockFolderWithin(path string, patience time.Duration) (*os.File, error) {
+	for began := time.Now(); ; time.Sleep(fenceTurn / 5) {
+		if lock, err := lockFolder(path, unix.LOCK_EX|unix.LOCK_NB); err != unix.EWOULDBLOCK || time.Since(began) >= patience {
+			return lock, err
 		}
 	}
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"os"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -72,22 +71,4 @@ func (s Store) keptSums(h image.Hash, size int) hostfile.Sums {
 		return nil
 	}
 	return sums
-}
-
-// removeIfDamaged reads all of a file, and reports whether it has put it aside. It leaves one that it cannot read.
-func (s Store) removeIfDamaged(h image.Hash) bool {
-	f, err := os.Open(s.object(h))
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	if sum, _, err := Sum(f); err != nil || sum == h {
-		return false
-	}
-	read, err := f.Stat()
-	if now, gone := os.Stat(s.object(h)); err == nil && gone == nil && !os.SameFile(read, now) { // another import has mended it meanwhile
-		return false
-	}
-	s.removeDamaged(h)
-	return true
 }

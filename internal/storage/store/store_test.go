@@ -356,7 +356,7 @@ func TestADamagedImageCanBeRemoved(t *testing.T) {
 	s := must(Open(t.TempDir()))
 	h := must(s.importTar(writeTar(t, tar.Header{Name: "a", Size: 1})))
 	check(t, s.SetName("x", h))
-	s.removeDamaged(h)
+	s.putAside(h, must(os.Stat(s.object(h))))
 	check(t, s.RemoveName("x"))
 	must(s.Prune())
 	if err := s.RemoveName("x"); !errors.Is(err, ErrNoImage) {

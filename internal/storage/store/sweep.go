@@ -75,11 +75,7 @@ type sweep struct {
 }
 
 func (s Store) beginSweep(patience time.Duration) (*sweep, error) {
-	lock, err := lockFolder(s.path("users"), unix.LOCK_EX|unix.LOCK_NB)
-	for began := time.Now(); err == unix.EWOULDBLOCK && time.Since(began) < patience; {
-		time.Sleep(fenceTurn / 5)
-		lock, err = lockFolder(s.path("users"), unix.LOCK_EX|unix.LOCK_NB)
-	}
+	lock, err := lockFolderWithin(s.path("users"), patience)
 	if err == unix.EWOULDBLOCK {
 		err = fmt.Errorf("another rookery command is using the store %s, and is pruning it or is of an earlier release: try again when it has ended", s)
 	}

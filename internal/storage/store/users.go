@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -65,8 +66,12 @@ func (s Store) KeepFor(path string, trees ...image.Hash) error {
 		links = append(links, links[0]+imageSuffix+h.String())
 	}
 	for _, link := range links {
+		// A copy of the store may have followed it. Prune refuses for as long as that file stays, so the name must never be missing.
 		if info, err := os.Lstat(link); err == nil && info.Mode().IsRegular() {
-			_ = os.Remove(link) // a copy of the store has followed it. If it stays, Prune refuses
+			draft := s.path("users", "draft-"+rand.Text())
+			if os.Symlink(path, draft) == nil && os.Rename(draft, link) != nil {
+				os.Remove(draft)
+			}
 		}
 		if err := os.Symlink(path, link); err != nil && !errors.Is(err, fs.ErrExist) {
 			return s.writeError(err)
