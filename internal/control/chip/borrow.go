@@ -75,7 +75,7 @@ func (c *Chip) hasNoBorrower() bool {
 	return err == nil && alone.Close() == nil
 }
 
-// UpToStay is Up for a user, whose chip runs until `down`.
+// UpToStay is Up for a user, whose chip runs until `down`, and who may take a disk away next.
 func (c *Chip) UpToStay(ctx context.Context) error {
 	if !hostfile.IsGone(c.Path(borrowTurn)) {
 		turn, err := c.takeBorrowTurn()
@@ -90,5 +90,8 @@ func (c *Chip) UpToStay(ctx context.Context) error {
 	if err := c.Up(ctx); err != nil {
 		return err
 	}
-	return hostfile.Remove(c.Path(borrowedMark)) // of one who found the chip down a moment before this did
+	if err := hostfile.Remove(c.Path(borrowedMark)); err != nil { // of one who found the chip down a moment before this did
+		return err
+	}
+	return c.verifyDisks(ctx)
 }

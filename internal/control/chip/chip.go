@@ -92,7 +92,9 @@ func (c *Chip) processes() supervisor.Processes {
 func (c *Chip) peers() rpcClient { return rpcClient{&c.Dir, c.anyHistory} }
 
 // Files are the chip's images and job folders.
-func (c *Chip) Files() Files { return Files{c.peers(), c.IsTemporary(), c.holding} }
+func (c *Chip) Files() Files {
+	return Files{rpcClient: c.peers(), temporary: c.IsTemporary(), holding: c.holding}
+}
 
 // plan checks that this host can run a chip, and finds its image. It writes no state.
 func plan(state string, opts Options, durability instance.Durability) (c *Chip, err error) {

@@ -26,6 +26,8 @@ type Files struct {
 	rpcClient
 	temporary bool // Chip.IsTemporary
 	holding   *holding
+	// givesUp has a fetch fail where it would wait for a host.
+	givesUp bool
 }
 
 // cutLimit is how long a job waits for a second host. A kernel waits as long for a client.
@@ -237,6 +239,14 @@ var errNoCopy = errors.New("there is no other copy of file")
 // Disk returns a new view of the chip's files, which finds another copy of any that this host's store lacks.
 func (f Files) Disk() *store.Disk { return f.diskOf(noInstance) }
 
+// impatientDisk is Disk for one who waits neither for a host nor for an instance.
+func (f Files) impatientDisk() *store.Disk {
+	f.givesUp = true
+	disk := f.Disk()
+	disk.GivesUp = true
+	return disk
+}
+
 func (f Files) diskOf(id int) *store.Disk {
 	disk := f.Store.Disk()
 	if f.Fleeting {
@@ -270,7 +280,7 @@ func (f Files) fetch(h image.Hash, into store.Receiver) error {
 	for {
 		here := f.Store.CopyTo(into, []image.Hash{h}) // it may have been unreadable only for a moment
 		err := f.pullFiles(context.Background(), into, []image.Hash{h}, f.sources())
-		if !isUnreachable(err) {
+		if !isUnreachable(err) || f.givesUp {
 			return err
 		}
 		err = errors.Join(here, err)

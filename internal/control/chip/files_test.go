@@ -278,3 +278,33 @@ func TestAFolderFromOutsideThatIsTooLargeIsRefused(t *testing.T) {
 		t.Errorf("it says: %v", err)
 	}
 }
+
+// The other host answers that it lacks the file, and is gone before its instances can be asked.
+func TestAReplayDoesNotWaitForAHostThatGoesAway(t *testing.T) {
+	chips := rpcServers(t, 2, 1)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	chips[0].Hosts[1].Address = l.Addr().String()
+	o := new(rpcServer)
+	o.chip.Store(chips[1])
+	go instance.ServeHost(t.Context(), o, &onceListener{Listener: l})
+	defer l.Close()
+	if _, err := chips[0].Files().impatientDisk().Read(image.Sum([]byte("lost"))); !isUnreachable(err) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+// A onceListener hangs up on all callers but the first.
+type onceListener struct {
+	net.Listener
+	called bool
+}
+
+func (l *onceListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil && l.called {
+		conn.Close()
+	}
+	l.called = true
+	return conn, err
+}

@@ -52,6 +52,33 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 	return err
 }
 
+// verifyDisks is for a chip that is ready. It returns once every instance has read all its files back since the call, and has mended them.
+func (c *Chip) verifyDisks(ctx context.Context) (err error) {
+	began, verified := time.Now(), map[int]bool{}
+	stopped := wait.Until(ctx, func() bool {
+		var due []int
+		since, amiss := time.Since(began), false
+		for _, inst := range c.query(ctx, slices.DeleteFunc(c.All(), func(id int) bool { return verified[id] }), glance) {
+			switch {
+			case inst.State != instance.Up:
+				amiss = true
+			case inst.verifiedAgo == 0 || inst.verifiedAgo > since:
+				due = append(due, inst.ID)
+			default:
+				verified[inst.ID] = true
+			}
+		}
+		if c.query(ctx, due, verify); amiss {
+			err = c.Ready(ctx)
+		}
+		return err != nil || len(due) == 0 && !amiss
+	})
+	if stopped != nil {
+		return fmt.Errorf("the chip runs, but its files have not all been read back: %w", stopped)
+	}
+	return err
+}
+
 // runsWithoutSome is for a chip on one host that will not be ready. It reports whether that is only because a minority of each
 // kernel's seats has failed, and then returns once the kernels run that can be recovered without those.
 func (c *Chip) runsWithoutSome(ctx context.Context) (runs bool) {

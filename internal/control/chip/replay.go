@@ -48,15 +48,12 @@ func (c *Chip) AllBundles(ctx context.Context, into string) (all []Bundle, misse
 // Unlike a kernel, it does not wait for a file that only a host which is away, or an instance which is paused, may have.
 func (c *Chip) Replay(b Bundle) (failure, err error) {
 	c.Files().remakeImage()
-	chip, disk := c.Instances(), c.Files().Disk()
-	chip.State, disk.GivesUp = b.state, true
+	chip, disk := c.Instances(), c.Files().impatientDisk()
+	chip.State = b.state
 	var away atomic.Pointer[error]
 	fetch := disk.Fetch
 	disk.Fetch = func(h image.Hash, into store.Receiver) error {
-		err := c.fetchOnce(context.Background(), h, into, nil, c.Files().sources())
-		if err != nil && !isUnreachable(err) {
-			err = fetch(h, into) // which asks the instances too
-		}
+		err := fetch(h, into)
 		if isUnreachable(err) || errors.Is(err, store.ErrNotYet) {
 			away.Store(new(fmt.Errorf("kernel %d cannot be replayed without file %v, so try again when all who may have it answer: %w", b.Kernel, h, err)))
 		}

@@ -118,6 +118,7 @@ type sighting struct {
 	Detours      []replica.Detour
 	Awaited      string
 	LostFile     bool
+	VerifiedAgo  time.Duration
 }
 
 // carryOut does an RPC on this host.

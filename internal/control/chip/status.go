@@ -102,6 +102,7 @@ type InstanceStatus struct {
 	hostDetours  map[int]int
 	seating      replica.Seating
 	waitsForRoom bool
+	verifiedAgo  time.Duration
 	// onlyUnstocked says that it is CatchingUp for its host's files, and that its logs are Up.
 	onlyUnstocked bool
 }
@@ -122,6 +123,7 @@ type depth uint8
 const (
 	glance   depth = iota // instance.Query
 	readBack              // instance.Inspect
+	verify                // instance.Verify
 )
 
 func (c *Chip) status(ctx context.Context, d depth) Status {
@@ -212,7 +214,7 @@ func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
 				*s = o.Instances[i].InstanceStatus
 				s.leads, s.clockAhead = o.Instances[i].Leads, o.Instances[i].ClockAhead
 				s.detours, s.hostDetours, s.awaited = o.Instances[i].Detours, o.Detours, o.Instances[i].Awaited
-				s.lostFile, s.disk = o.Instances[i].LostFile, o.Disk
+				s.lostFile, s.disk, s.verifiedAgo = o.Instances[i].LostFile, o.Disk, o.Instances[i].VerifiedAgo
 				s.seating, s.waitsForRoom = o.Instances[i].Seating, o.Instances[i].WaitsForRoom
 			}
 			if s.State == instance.Up && s.seating.Version < version {
@@ -253,8 +255,11 @@ func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 		defer cancel()
 		ask := instance.Query
-		if d == readBack {
+		switch d {
+		case readBack:
 			ask = instance.Inspect
+		case verify:
+			ask = instance.Verify
 		}
 		told, err := ask(ctx, c.Instances(), id)
 		if err != nil {
@@ -262,7 +267,7 @@ func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
 		}
 		s.State, s.Reason, s.Leads, s.ClockAhead = told.State, told.Reason, told.Kernels, told.ClockAhead
 		s.Detours, s.Awaited, s.LostFile = told.Detours, told.Awaited, told.LostFile
-		s.Seating, s.WaitsForRoom = told.Seating, told.WaitsForRoom
+		s.Seating, s.WaitsForRoom, s.VerifiedAgo = told.Seating, told.WaitsForRoom, told.VerifiedAgo
 	}
 	return s
 }

@@ -1,22 +1,29 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/replication/instance"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // The kernels keep the list of users. A host holds an attachment for each key that is in use there, on which a kernel tells it of
 // the key's revocation. So it keeps nothing that could be stale after a restart, and does nothing while no user calls.
+//
+// Invariant: a host takes a user's RPC only if some kernel has accepted the key since keyLease before that came. A revocation reaches
+// every kernel, and then waits as long. So afterwards the key opens nothing, even on a host that is cut off.
 
 // User is the name in the key by which the chip is reached. It is empty for the administrator.
 func (c *Chip) User() string { return instance.UserOf(c.Key).Name }
@@ -29,7 +36,18 @@ const (
 	passLinger = 30 * time.Second
 	// keyPatience is how long one kernel is given to say whether a key is good.
 	keyPatience = 3 * time.Second
+	// keyLease is how long a kernel's word on a key holds.
+	keyLease = time.Second
 )
+
+var errNoKernelAnswers = errors.New("no kernel answers there, so it cannot tell whether this user's key is still good")
+
+// OutlastKeyLeases returns when no host relies any more on what a kernel has said before the call.
+func OutlastKeyLeases(ctx context.Context) error {
+	const drift = keyLease / 10
+	wait.Sleep(ctx, keyLease+drift)
+	return context.Cause(ctx)
+}
 
 // passes has the keys that a host holds.
 type passes struct {
@@ -42,6 +60,9 @@ type heldKey struct {
 	end     context.CancelCauseFunc
 	checked chan struct{} // is closed once a kernel has accepted it
 	uses    int
+	// leased is when the last question was asked that a kernel has said yes to. It is set before checked is closed.
+	leased atomic.Pointer[time.Time]
+	asking chan struct{} // has a token while a caller renews that
 }
 
 // AnswerUser implements instance.UserServer.
@@ -61,9 +82,10 @@ func (o *rpcServer) Admit(ctx context.Context, user instance.User) (instance.Pas
 	case <-key.checked:
 	case <-key.good.Done():
 	case <-time.After(2 * keyPatience):
-		return instance.Pass{}, errors.New("no kernel answers there, so it cannot tell whether this user's key is still good")
+		return instance.Pass{}, errNoKernelAnswers
 	}
-	return instance.Pass{Good: key.good, Mark: func(m []byte) []byte { return markAs(user, m) }}, context.Cause(key.good)
+	confirm := func() error { return key.confirm(c, user) }
+	return instance.Pass{Good: key.good, Confirm: confirm, Mark: func(m []byte) []byte { return markAs(user, m) }}, context.Cause(key.good)
 }
 
 func markAs(user instance.User, m []byte) []byte {
@@ -76,13 +98,14 @@ func (p *passes) use(ctx context.Context, c *Chip, user instance.User) *heldKey 
 	defer p.mu.Unlock()
 	key := p.held[user]
 	if key == nil || key.good.Err() != nil {
-		key = &heldKey{checked: make(chan struct{})}
+		key = &heldKey{checked: make(chan struct{}), asking: make(chan struct{}, 1)}
 		key.good, key.end = context.WithCancelCause(context.Background())
 		if p.held == nil {
 			p.held = map[instance.User]*heldKey{}
 		}
 		p.held[user] = key
 		go key.hold(c, user)
+		go key.heedRecord(c, user)
 	}
 	key.uses++
 	context.AfterFunc(ctx, func() { time.AfterFunc(passLinger, func() { p.release(user, key) }) })
@@ -104,16 +127,55 @@ func (p *passes) release(user instance.User, key *heldKey) {
 func (k *heldKey) hold(c *Chip, user instance.User) {
 	accept := sync.OnceFunc(func() { close(k.checked) })
 	for patience := keyPatience; k.good.Err() == nil; patience = min(2*patience, passLinger) {
-		kernels, blocked := c.KernelIDs(), c.BlockedKernels()
-		if len(blocked) < len(kernels) {
-			kernels = slices.DeleteFunc(kernels, func(id int) bool { return slices.Contains(blocked, id) })
-		}
 		turn, cancel := context.WithTimeout(k.good, patience)
-		if err := c.holdKey(turn, kernels[rand.IntN(len(kernels))], user, accept); errors.Is(err, instance.ErrRevoked) {
-			k.end(err)
-		}
+		k.ask(turn, c, user, accept)
 		<-turn.Done()
 		cancel()
+	}
+}
+
+// heedRecord ends the key's connections once the store has it as revoked. The kernels cannot hear of that while the registrar is blocked.
+func (k *heldKey) heedRecord(c *Chip, user instance.User) {
+	if wait.Until(k.good, func() bool { return hostfile.Exists(c.revokedPath(user.PublicKey)) }) == nil {
+		k.end(instance.ErrRevoked)
+	}
+}
+
+// confirm renews a lease that has run out. It asks one more kernel every so often, since some may be blocked.
+func (k *heldKey) confirm(c *Chip, user instance.User) error {
+	const nextKernel = 200 * time.Millisecond
+	since := time.Now().Add(-keyLease)
+	holds := func() bool { return k.leased.Load().After(since) }
+	ctx, cancel := context.WithTimeout(k.good, 2*keyPatience)
+	defer cancel()
+	select {
+	case k.asking <- struct{}{}:
+		for ; !holds() && ctx.Err() == nil; wait.Sleep(ctx, nextKernel) {
+			go k.ask(ctx, c, user, cancel)
+		}
+		<-k.asking
+	case <-ctx.Done():
+	}
+	if holds() {
+		return nil
+	}
+	return cmp.Or(context.Cause(k.good), errNoKernelAnswers)
+}
+
+// ask holds the key at some kernel until ctx is done.
+func (k *heldKey) ask(ctx context.Context, c *Chip, user instance.User, accepted func()) {
+	asked, kernels, blocked := time.Now(), c.KernelIDs(), c.BlockedKernels()
+	if len(blocked) < len(kernels) {
+		kernels = slices.DeleteFunc(kernels, func(id int) bool { return slices.Contains(blocked, id) })
+	}
+	err := c.holdKey(ctx, kernels[rand.IntN(len(kernels))], user, func() {
+		for last := k.leased.Load(); (last == nil || asked.After(*last)) && !k.leased.CompareAndSwap(last, &asked); {
+			last = k.leased.Load()
+		}
+		accepted()
+	})
+	if errors.Is(err, instance.ErrRevoked) {
+		k.end(err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"rookery/internal/control/chip"
@@ -19,8 +20,8 @@ func AddUser(ctx context.Context, c *chip.Chip, user message.User) error {
 	return err
 }
 
-// RevokeUser returns when none does.
+// RevokeUser returns when none does, and no host.
 func RevokeUser(ctx context.Context, c *chip.Chip, name string) error {
 	_, err := askOnce[message.Users](ctx, c, message.RevokeUser{Name: name})
-	return err
+	return cmp.Or(err, chip.OutlastKeyLeases(ctx))
 }

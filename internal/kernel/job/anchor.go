@@ -176,7 +176,7 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 	case message.FindJob:
 		n.Spawn(&naming{client: from, name: m.Name})
 	case message.List:
-		n.Spawn(&listing{client: from, wantsSample: m.Sample, patience: patienceOf(m.Partial)})
+		n.Spawn(&listing{client: from, wantsSample: m.Sample, patience: patienceOf(m.Partial), sampler: sampler{tenant: message.Tenant(userOf(n, from))}})
 	case message.ListJobs:
 		for _, id := range n.Everyone() {
 			n.Spawn(&jobListing{client: from, kernel: id, partial: m.Partial})

@@ -21,6 +21,10 @@ type sampler struct {
 	round    node.Round
 	unmapped []proc.PID // whose files are still to be asked for
 	ask      node.Ask
+	// tenant is who asks. Hosts give a file to whoever knows its hash, so a user is shown only the files of that user's processes.
+	tenant uint64
+	check  node.Ask
+	owned  bool // unmapped[0]
 }
 
 // step may return ErrWait.
@@ -33,10 +37,11 @@ func (s *sampler) step(t *node.Task) error {
 		s.taken = true
 		s.sumUp(found)
 	}
-	for ; len(s.unmapped) > 0; s.unmapped, s.ask = s.unmapped[1:], (node.Ask{}) {
-		if err := s.addFiles(t, s.unmapped[0]); err != nil {
+	for ; len(s.unmapped) > 0; s.unmapped = s.unmapped[1:] {
+		if err := s.addFiles(t, s.unmapped[0]); err == node.ErrWait {
 			return err
 		}
+		s.ask, s.check, s.owned = node.Ask{}, node.Ask{}, false
 	}
 	return nil
 }
@@ -60,10 +65,16 @@ func (s *sampler) sumUp(found proc.Sample) {
 	}
 }
 
-// addFiles returns ErrWait or nil: a process that has gone has no files.
+// addFiles fails for a process that has gone, or is another user's.
 func (s *sampler) addFiles(t *node.Task, pid proc.PID) error {
+	if s.tenant != 0 && !s.owned {
+		if err := s.check.Do(t, t.Node.ID, proc.CheckTenant{PID: pid, Tenant: s.tenant}); err != nil {
+			return err
+		}
+		s.owned = true
+	}
 	mappings, err := proc.Maps(t, &s.ask, pid)
-	if err == node.ErrWait {
+	if err != nil {
 		return err
 	}
 	most := len(s.sample.Files) + mostFiles

@@ -24,6 +24,7 @@ type handler interface {
 	status() []byte
 	// inspect and census are called on goroutines of their own, and may take long.
 	inspect() []byte
+	verify()
 	census(caller *os.File) []byte
 	rearrange()
 }
@@ -345,6 +346,9 @@ func (n *network) greet(c *conn, frame []byte) {
 			n.drop(c) // it tries again
 		}
 	case roleStatus:
+		n.queue(c, n.handler.status())
+	case roleVerify:
+		n.handler.verify()
 		n.queue(c, n.handler.status())
 	case roleInspect:
 		n.answerAside(c, func(*os.File) []byte { return n.handler.inspect() })

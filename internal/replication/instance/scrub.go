@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/snapshot"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -32,7 +33,7 @@ const (
 func (s *server) scrubLater(round int, bytes int64) {
 	time.AfterFunc(scrubRest+rand.N(scrubRest/2)+time.Duration(bytes/scrubRate)*time.Second, func() {
 		if (round+s.cfg.ID)%uncachedEvery == 0 && round >= uncachedEvery {
-			s.disk.reloadCache()
+			s.disk.reloadCache(func(string) bool { return false })
 		}
 		s.onLoop(func() { s.scrub(func(bytes int64) { s.scrubLater(round+1, bytes) }) })
 	})
@@ -42,6 +43,25 @@ func (s *server) scrubLater(round int, bytes int64) {
 type scrubs struct {
 	running bool
 	waiting []func(bytes int64)
+	// A thorough round reads all files from the disk itself. One is wanted, or is wanted or under way.
+	wantsThorough, owesThorough bool
+	// verified is when the last such round began that has ended.
+	verified time.Time
+}
+
+// verify has a thorough round begin, unless one is under way.
+func (s *server) verify() {
+	if !s.scrubs.owesThorough {
+		s.scrubs.owesThorough = true
+		began := time.Now()
+		go func() {
+			s.disk.reloadCache(snapshot.IsChunk)
+			s.onLoop(func() {
+				s.scrubs.wantsThorough = true
+				s.scrub(func(int64) { s.scrubs.owesThorough, s.scrubs.verified = false, began })
+			})
+		}()
+	}
 }
 
 // scrub calls done once a round has ended that began after this call.
@@ -55,9 +75,10 @@ func (s *server) startScrub() {
 	if s.scrubs.running || len(served) == 0 {
 		return
 	}
-	s.scrubs = scrubs{running: true}
+	thorough := s.scrubs.wantsThorough
+	s.scrubs.running, s.scrubs.waiting, s.scrubs.wantsThorough = true, nil, false
 	s.lookForFiles()
-	s.node.Scrub(func(bytes int64) {
+	s.node.Scrub(thorough, func(bytes int64) {
 		for _, done := range served {
 			done(bytes)
 		}
@@ -74,7 +95,7 @@ func (s *server) inspect() []byte {
 		s.onLoop(func() {
 			status := s.describe()
 			if status.State == Up {
-				status.Reason = "its files are still being read back, so damage in them may not show yet"
+				status.Reason = "its files are still being read back, so damage in them may not show yet: `rookery up` waits for that"
 			}
 			answers <- status
 		})
@@ -85,9 +106,12 @@ func (s *server) inspect() []byte {
 
 // reloadCache has Linux read the files from the disk again, since its cache would hide rot there until the next reboot.
 // All of this is only advice.
-func (d *disk) reloadCache() {
+func (d *disk) reloadCache(except func(name string) bool) {
 	entries, _ := os.ReadDir(d.dir.Name())
 	for _, entry := range entries {
+		if except(entry.Name()) {
+			continue
+		}
 		f, err := hostfile.OpenRegular(d.Path(entry.Name()), os.O_RDONLY)
 		if err != nil {
 			continue

@@ -279,6 +279,9 @@ func (s *server) describe() Status {
 		}
 	}
 	status.Seating, status.WaitsForRoom = told.Seating, s.waitsForRoom
+	if !s.scrubs.verified.IsZero() {
+		status.VerifiedAgo = time.Since(s.scrubs.verified)
+	}
 	s.describeDate(&status)
 	return status
 }

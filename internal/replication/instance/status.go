@@ -52,6 +52,8 @@ type Status struct {
 	// Date is in Unix nanoseconds, or zero while it is not known. The host's own clock is ClockAhead of it.
 	Date       int64         `json:"date,omitempty"`
 	ClockAhead time.Duration `json:"clock_ahead,omitempty"`
+	// VerifiedAgo, unless it is zero, says that State shows all damage to its files that is older: see Verify.
+	VerifiedAgo time.Duration `json:"verified_ago,omitempty"`
 }
 
 // KernelStatus describes one kernel.
@@ -63,10 +65,15 @@ func Query(ctx context.Context, chip Chip, id int) (Status, error) {
 	return chip.askStatus(ctx, id, roleStatus)
 }
 
-// Inspect is Query for one who may then take a disk away. The instance first reads all its files back, so it is not Up if one was
+// Inspect is Query for one who may then take a disk away. The instance first reads its logs and chains back, and some chunks, so it is not Up if one was
 // damaged before the call. If that takes more than two seconds, it answers without waiting, and its Reason says so.
 func Inspect(ctx context.Context, chip Chip, id int) (Status, error) {
 	return chip.askStatus(ctx, id, roleInspect)
+}
+
+// Verify is Query, and has the instance begin to read every file from the disk itself, unless it is doing so.
+func Verify(ctx context.Context, chip Chip, id int) (Status, error) {
+	return chip.askStatus(ctx, id, roleVerify)
 }
 
 func (s Status) encode() []byte {

@@ -40,6 +40,8 @@ type UserServer interface {
 type Pass struct {
 	// Good ends when the key is revoked, or that can no longer be known.
 	Good context.Context
+	// Confirm fails unless the key is known to be good still. It comes before what a host answers by itself, since a kernel has its own list.
+	Confirm func() error
 	// Mark returns a message in the form in which a kernel knows it for the user's.
 	Mark func(message []byte) []byte
 }
@@ -106,7 +108,11 @@ func admitUser(ctx context.Context, rpcServer RPCServer, user User, req request)
 		return Pass{}, fmt.Errorf("%w: it belongs to another chip", ErrRefused)
 	}
 	if server, knowsUsers := rpcServer.(UserServer); knowsUsers && req.isForClients() {
-		return server.Admit(ctx, user)
+		pass, err := server.Admit(ctx, user)
+		if err == nil && req.RPCServer {
+			err = pass.Confirm()
+		}
+		return pass, err
 	}
 	return Pass{}, fmt.Errorf("%w: %w", ErrRefused, ErrNotAdministrator)
 }

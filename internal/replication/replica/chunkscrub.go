@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/snapshot"
 )
 
 // A seat may have far more chunks than a look or a scrub can go through. So each goes on from where the last has left off.
@@ -66,6 +67,27 @@ func (n *Node) scrubChunks(done func(bytes int64)) {
 					chunks.Check(c)
 				}
 			}
+		}
+		return nil
+	}, func(error) {
+		for _, g := range groups {
+			g.stepAt = 0
+		}
+		done(bytes)
+	})
+}
+
+// scrubAllChunks reads every one from the disk itself, also those that no log names yet.
+func (n *Node) scrubAllChunks(done func(bytes int64)) {
+	groups := slices.Clone(n.groups)
+	var all []*snapshot.Chunks
+	for _, g := range groups {
+		all = append(all, g.store.Chunks())
+	}
+	var bytes int64
+	n.cfg.Host.Background(func() error {
+		for _, chunks := range all {
+			bytes += chunks.CheckAllStored()
 		}
 		return nil
 	}, func(error) {

@@ -104,10 +104,14 @@ func (n *Node) scrubTouched(name string) {
 }
 
 // Scrub reads the files back in the background, one by one, and mends those that are not as they were written. Then it calls done
-// with the bytes that it has read.
-func (n *Node) Scrub(done func(bytes int64)) {
+// with the bytes that it has read. One that is thorough reads every chunk, and from the disk itself.
+func (n *Node) Scrub(thorough bool, done func(bytes int64)) {
 	n.LookForFiles(0)
-	n.scrubChunks(func(bytes int64) { n.scrub(n.holdings(), bytes, done) })
+	scrubChunks := n.scrubChunks
+	if thorough {
+		scrubChunks = n.scrubAllChunks
+	}
+	scrubChunks(func(bytes int64) { n.scrub(n.holdings(), bytes, done) })
 }
 
 func (n *Node) scrub(rest []holding, bytes int64, done func(int64)) {

@@ -124,7 +124,7 @@ func (c *Chip) Erase(id int) {
 func (c *Chip) Scrub(id int, done func()) {
 	if p := c.instances[id].process; p != nil {
 		p.do(c.now, func() {
-			p.node.Scrub(func(int64) { done() })
+			p.node.Scrub(false, func(int64) { done() })
 			p.stepSoon()
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -305,11 +306,28 @@ func (s *Chunks) isRight(c machine.Chunk, stored bool) bool {
 
 // Check reads a chunk back, and notes and reports whether it is whole. It waits for the disk, as do Put and Sync.
 // The cache does not speak for one that an earlier process wrote, which may have ended because the disk did not take it.
-func (s *Chunks) Check(c machine.Chunk) bool {
+func (s *Chunks) Check(c machine.Chunk) bool { return s.check(c, s.IsOnTrust(c)) }
+
+// CheckAllStored checks each that is taken for whole, past the cache, and returns their bytes.
+func (s *Chunks) CheckAllStored() (bytes int64) {
+	s.mu.Lock()
+	all := slices.Collect(maps.Keys(s.files))
+	s.mu.Unlock()
+	slices.SortFunc(all, byNumber)
+	for _, c := range all {
+		if s.Has(c) {
+			s.check(c, true)
+			bytes += int64(c.Size)
+		}
+	}
+	return bytes
+}
+
+func (s *Chunks) check(c machine.Chunk, stored bool) bool {
 	s.hold(1, c)
 	defer s.hold(-1, c)
 	suspected := !s.Has(c)
-	whole := s.isRight(c, suspected || s.IsOnTrust(c))
+	whole := s.isRight(c, suspected || stored)
 	if !whole {
 		s.Suspect(c)
 	}

@@ -4,7 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+
+	"golang.org/x/sys/unix"
 )
+
+// unknownState is that of a process which is there and cannot be looked at, as for want of descriptors.
+const unknownState = '?'
 
 // runState returns the letter by which Linux tells what a process is doing, or 0 if it is gone.
 func runState(pid int) byte {
@@ -21,7 +26,10 @@ type life struct {
 
 func lookUp(pid int) (state byte, l life) {
 	const startTime = 19 // among the fields after the name
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil && pid > 0 && unix.Kill(pid, 0) == nil {
+		return unknownState, life{pid: pid}
+	}
 	if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > startTime {
 		return fields[0][0], life{pid, string(fields[startTime])}
 	}
@@ -30,7 +38,7 @@ func lookUp(pid int) (state byte, l life) {
 
 func (l life) isOver() bool {
 	_, now := lookUp(l.pid)
-	return now != l || HasEnded(l.pid)
+	return now != l && now.born != "" && l.born != "" || HasEnded(l.pid)
 }
 
 func IsPaused(pid int) bool { return runState(pid) == 'T' }

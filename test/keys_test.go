@@ -1,0 +1,68 @@
+package test
+
+import (
+	"os/exec"
+	"slices"
+	"testing"
+
+	control "rookery/internal/control/chip"
+	"rookery/internal/control/client"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/store"
+)
+
+func (c *cluster) userCommand(verb string, args ...string) *exec.Cmd {
+	return on(c.t, c.hosts[0], "user", append([]string{verb}, args...)...)
+}
+
+// addUser returns a way to give commands as that user, through the last host.
+func (c *cluster) addUser(name string) func(command string, args ...string) *exec.Cmd {
+	run(c.t, c.userCommand("add", name, c.root+"/"+name))
+	laptop := rookery(c.t).With(store.HomeVariable, c.t.TempDir())
+	return func(command string, args ...string) *exec.Cmd {
+		return laptop.Command(within(c.t, 1), slices.Concat([]string{command, "--connect", c.addresses[2], "--key", c.root + "/" + name}, args)...)
+	}
+}
+
+func TestARevokedKeyOpensNoHostThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	ann := c.addUser("ann")
+	run(t, ann("status"))
+	c.stop(0)
+	c.stop(1)
+	// The two may have gone on behind a firewall, and revoked the key. The third cannot tell.
+	must(0, control.OutlastKeyLeases(within(t, 1)))(t)
+	begin(t, ann("status")).ends(125, "cannot connect")
+}
+
+func TestARevokeEndsConnectionsWhileTheRegistrarIsBlocked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	job := begin(t, c.addUser("ann")("exec", "cat"))
+	job.enter("up\n")
+	job.await("up")
+	admin := must(control.Connect(within(t, 1), c.addresses[0], c.root+"/chip.toml.key"))(t)
+	admin.Store = must(store.Open(t.TempDir()))(t)
+	must(0, admin.RecordRevoked(within(t, 1), must(client.Users(within(t, 1), admin))(t)[0].PublicKey))(t) // which is as far as it gets then
+	job.ends(125, "revoked")
+}
+
+// Hosts give a file to whoever knows its hash. The live page asks for a sample, which names the files of processes that wait for pages.
+func TestASampleHasNoHashOfAnotherUsersFiles(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, equalCores(5))
+	c.addUser("bob")
+	begin(t, c.addUser("ann")("exec", compile(t, crossCompiler, "testdata/known.c"), "fight"))
+	for _, name := range []string{"ann", "chip.toml.key", "bob"} {
+		asker := must(control.Connect(within(t, 1), c.addresses[0], c.root+"/"+name))(t)
+		var sample message.Sample
+		waitUntil(t, "a thread waits for a page", func() bool {
+			sample = must(client.Survey(within(t, 1), asker, message.List{Sample: true}))(t).Sample
+			return slices.ContainsFunc(sample.Waits, func(w message.Wait) bool { return w.Fault }) && (name == "bob" || len(sample.Files) > 0)
+		})
+		if name == "bob" && len(sample.Files) > 0 {
+			t.Errorf("%s is shown %v", name, sample.Files)
+		}
+	}
+}
