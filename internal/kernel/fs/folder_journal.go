@@ -224,6 +224,7 @@ func (g *gateway) presumeAll(c *change) {
 // presume fills in what the chip has seen of a file, whose last change was previous.
 func (g *gateway) presume(target *foldermsg.Target, file *hostFile, previous changeRef) {
 	target.Seen, target.Content, target.Follows = file.seen, file.content, g.unanswered(previous)
+	target.Written = file.flushes > 0
 	if target.Follows {
 		target.Content = image.Hash{}
 	}
@@ -368,7 +369,7 @@ func (g *gateway) afterChanges(n *node.Node, f *folder, name node.Name, file *ho
 	case file.released:
 		g.files.Delete(name)
 	case file.overlooked && file.moving == 0:
-		if file.overlooked = false; len(file.names) == 0 && file.isRegular() && f.held[name] > 0 {
+		if file.overlooked = false; g.hasLeft(name) && f.held[name] > 0 {
 			g.fetch(n, f, name).forOpenFile = true
 		}
 		for _, at := range file.names {

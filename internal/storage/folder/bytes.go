@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
 )
@@ -20,17 +21,21 @@ func (a *attempt) changeBytes() error {
 	p, err := a.locate(a.File.Path)
 	defer p.close()
 	fd, held := a.handles.get(a.File.Handle)
-	if !held && a.File.Path == "" { // its Hold may be yet to come
-		fd, held = a.findDeparted(a.expected(a.File).ID)
-	}
 	var f file
+	if held && a.isExpected(a.File, p.found) { // its name may go at any moment
+		if err = a.guard.checkChange(p.dir, p.name, p.found); err == nil {
+			f, err = a.open(p)
+		}
+	}
 	switch {
+	case f.exists():
 	case held && (err == unix.ESTALE || err == unix.EACCES || err == nil && !a.isExpected(a.File, p.found)):
 		// The host has moved or removed a file that the job has open.
 		p = place{}
 		f, err = a.systems.duplicate(fd)
 	case a.File.Path == "":
 		a.result.Problem = fmt.Sprintf("the job wrote to a file in %s that the host had removed or moved away, so those bytes are in no file", a.hostPath("."))
+		a.result.Refusal = abi.EIO
 		return nil
 	case err != nil:
 	case p.found.exists():
@@ -161,14 +166,16 @@ func (a *attempt) destroysStores(f file) (bool, error) {
 	return !same, err
 }
 
-// mergeWrite chooses the parts of a Write, unless the chip's view of the file cannot be read.
+// mergeWrite chooses the parts of a Write, unless the file or the chip's view of it cannot be read.
 func (a *attempt) mergeWrite(f file) (clash bool, _ error) {
 	base := make([]byte, len(a.Data))
 	if a.view.read(a.config.Contents, base, a.Offset) != nil {
 		return false, nil
 	}
 	host, err := readAt(f, a.Offset, len(a.Data))
-	if err != nil {
+	if err == unix.EACCES {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	// A page in which the host has changed nothing can be written whole, unless the host may be writing just now.
