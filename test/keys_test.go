@@ -7,6 +7,7 @@ import (
 
 	control "rookery/internal/control/chip"
 	"rookery/internal/control/client"
+	"rookery/internal/harness/need"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/store"
 )
@@ -53,7 +54,9 @@ func TestASampleHasNoHashOfAnotherUsersFiles(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, equalCores(5))
 	c.addUser("bob")
-	begin(t, c.addUser("ann")("exec", compile(t, crossCompiler, "testdata/known.c"), "fight"))
+	need.Programs(t, crossCompiler)
+	onHost(t, ".", crossCompiler+" -O2 -static -pthread testdata/known.c -o "+c.root+"/known")
+	begin(t, c.addUser("ann")("exec", c.root+"/known", "fight"))
 	for _, name := range []string{"ann", "chip.toml.key", "bob"} {
 		asker := must(control.Connect(within(t, 1), c.addresses[0], c.root+"/"+name))(t)
 		var sample message.Sample
