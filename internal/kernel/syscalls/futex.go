@@ -55,30 +55,43 @@ type futexWaitState struct {
 var futexWaitOf = stateOf[futexWaitState]()
 
 func futexWait(c *Call, bits uint32, absolute bool) error {
-	if c.Ask.Begun() {
-		if err := c.Ask.Do(c.Task, 0, nil); err != vm.ErrOvertaken {
+	for next := (vm.SleepOn{}); ; c.Ask = (node.Ask{}) {
+		home, wait, err := next.Home, (*vm.FutexWait)(nil), error(nil)
+		if !c.Ask.Begun() {
+			if wait, err = newFutexWait(c, bits, absolute, next.Place); err != nil {
+				return err
+			} else if next == (vm.SleepOn{}) {
+				home = wait.Key.Home()
+			}
+		}
+		if next, err = node.Do[vm.SleepOn](c.Task, &c.Ask, home, wait); err != vm.ErrOvertaken && next == (vm.SleepOn{}) {
 			return err
 		}
-		c.Ask = node.Ask{}
 	}
+}
+
+// newFutexWait checks the word, unless the sleep is to go on in a place that a requeue has made.
+func newFutexWait(c *Call, bits uint32, absolute bool, place node.Name) (*vm.FutexWait, error) {
 	deadline, err := futexDeadline(c, absolute)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	key, err := c.Mem.FutexKey(c.Args[0], futexIsPrivate(c))
-	if err == nil {
-		err = c.Mem.Expect(c.Args[0], uint32(c.Args[2]))
+	wait := vm.FutexWait{Bits: bits, Deadline: deadline, Place: place}
+	if place == (node.Name{}) {
+		if wait.Key, err = c.Mem.FutexKey(c.Args[0], futexIsPrivate(c)); err == nil {
+			err = c.Mem.Expect(c.Args[0], uint32(c.Args[2]))
+		}
+		if err != nil {
+			return nil, err
+		}
+		wait.Sight = wait.Key.Sight(c.Node)
 	}
-	if err != nil {
-		return err
-	}
-	wait := &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline, Sight: key.Sight(c.Node)}
 	if absolute && c.Int(1)&abi.FUTEX_CLOCK_REALTIME != 0 {
 		wait.Clock = node.Realtime
 	} else if absolute {
 		wait.Clock = node.Uptime
 	}
-	return c.Ask.Do(c.Task, key.Home(), wait)
+	return new(wait), nil
 }
 
 // futexDeadline reads the timeout once, however often the word is checked.
@@ -111,19 +124,29 @@ func futexWake(c *Call, ask *node.Ask, addr uint64, wake vm.FutexWake) (_ uint64
 }
 
 func futexRequeue(c *Call, compare bool) (_ uint64, err error) {
-	wake := vm.FutexWake{Bits: abi.FUTEX_BITSET_MATCH_ANY, Count: c.Int(2), Requeue: c.Int(3)}
-	if wake.Count < 0 || wake.Requeue < 0 {
+	if c.Int(2) < 0 || c.Int(3) < 0 {
 		return 0, abi.EINVAL
 	}
-	if !c.Ask.Begun() {
-		if wake.To, err = c.Mem.WakeKey(c.Args[4], futexIsPrivate(c)); err == nil && compare {
-			err = c.Mem.Expect(c.Args[0], uint32(c.Args[5]))
+	for ; ; c.Ask = (node.Ask{}) {
+		r := &vm.FutexRequeue{Count: c.Int(2), More: c.Int(3), Checked: compare}
+		if !c.Ask.Begun() {
+			if r.To, err = c.Mem.WakeKey(c.Args[4], futexIsPrivate(c)); err != nil {
+				return 0, err
+			}
+			if r.Key, err = c.Mem.WakeKey(c.Args[0], futexIsPrivate(c)); err != nil {
+				return 0, err
+			}
+			if compare {
+				if err := c.Mem.Expect(c.Args[0], uint32(c.Args[5])); err != nil {
+					return 0, err
+				}
+				r.Sight = r.Key.Sight(c.Node)
+			}
 		}
-		if err != nil {
-			return 0, err
+		if count, err := node.Do[uint64](c.Task, &c.Ask, r.Key.Home(), r); err != vm.ErrOvertaken {
+			return count, err
 		}
 	}
-	return futexWake(c, &c.Ask, c.Args[0], wake)
 }
 
 type wakeOpState struct {

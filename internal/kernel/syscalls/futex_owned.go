@@ -13,7 +13,7 @@ import (
 )
 
 // The futexes that Linux has for priority inheritance, whose word is the id of the thread that owns them. No thread
-// has a priority to lend, so they are plain locks, and no kernel keeps anything of them but their sleepers.
+// has a priority to lend, so they are plain locks, and no kernel keeps anything of them but who waits for them.
 //
 // Invariant: a thread sleeps only on a word that has FUTEX_WAITERS, and whoever clears that wakes all. An unlock
 // that finds a sleeper does not clear it, but writes that thread's id into the word, and then wakes it alone.
@@ -50,11 +50,28 @@ type futexLocking struct {
 	// ending is the outcome after a signal or the deadline, unless a last look finds that the owner has gone meanwhile.
 	// A later call could not take such a lock.
 	ending error
+	// heirs asks whether others wait for an owner that has gone. One of those takes its place, and until then it counts as present.
+	heirs node.Ask
+	// key is where it has slept. Once it is done, it gives up its claim there, and returns outcome.
+	key         vm.FutexKey
+	outcome     error
+	disclaiming node.Ask
 }
 
 var lockingFutex = stateOf[futexLocking]()
 
-func (s *futexLocking) lock(c *Call, op int) (err error) {
+func (s *futexLocking) lock(c *Call, op int) error {
+	if !s.disclaiming.Begun() {
+		err := s.contend(c, op)
+		if err == node.ErrWait || !s.slept || s.heir {
+			return err
+		}
+		s.outcome = err
+	}
+	return cmp.Or(s.disclaiming.Do(c.Task, s.key.Home(), vm.FutexDisclaim{Key: s.key, TID: s.claim.TID}), s.outcome)
+}
+
+func (s *futexLocking) contend(c *Call, op int) (err error) {
 	try := op == abi.FUTEX_TRYLOCK_PI
 	if s.claim.TID == 0 {
 		if s.deadline = machine.Never; c.Args[3] != 0 && !try {
@@ -98,6 +115,13 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 			return false, absent
 		}
 	}
+	if s.heirs.Begun() {
+		if claimed, err := node.Do[bool](c.Task, &s.heirs, 0, nil); err != nil {
+			return false, err
+		} else if claimed {
+			absent = nil
+		}
+	}
 	key, err := c.Mem.FutexKey(c.Args[0], futexIsPrivate(c))
 	if err != nil {
 		return false, err
@@ -121,12 +145,15 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 	case s.ending != nil && owner != s.holder:
 		return false, s.ending
 	case owner != s.owner:
-		s.owner, s.search = owner, node.Ask{}
+		s.owner, s.search, s.heirs = owner, node.Ask{}, node.Ask{}
 		_ = s.search.Do(c.Task, c.Node.ID, proc.MayOwn{TID: owner, Key: key, Since: s.since})
 		return false, nil
 	case absent != nil && s.slept: // it had gone before the word was read, and so will never unlock
 		binary.LittleEndian.PutUint32(word, uint32(c.Thread.TID)|abi.FUTEX_WAITERS|abi.FUTEX_OWNER_DIED)
 		return true, nil
+	case absent != nil && value&abi.FUTEX_WAITERS != 0 && !s.heirs.Begun():
+		_ = s.heirs.Do(c.Task, key.Home(), vm.FutexClaimed{Key: key})
+		return false, nil
 	case absent != nil:
 		return false, absent
 	case try:
@@ -137,7 +164,7 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 	binary.LittleEndian.PutUint32(word, value|abi.FUTEX_WAITERS)
 	s.holder, s.since = owner, cmp.Or(s.since, c.Node.Now())
 	until := min(s.deadline, c.Node.Read(s.clock)+ownerWatch)
-	s.slept, s.last = true, until == s.deadline
+	s.key, s.slept, s.last = key, true, until == s.deadline
 	sleep := &vm.FutexWait{Key: key, Bits: abi.FUTEX_BITSET_MATCH_ANY, Deadline: until, Clock: s.clock, Sight: key.Sight(c.Node), Claim: s.claim}
 	_ = c.Ask.Do(c.Task, key.Home(), sleep)
 	return false, nil

@@ -11,7 +11,9 @@ import (
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register((*FutexWait)(nil), FutexWake{}, FutexBequeath{}) }
+func init() {
+	codec.Register((*FutexWait)(nil), FutexWake{}, FutexBequeath{}, FutexDisclaim{}, FutexClaimed{})
+}
 
 // FutexKey names a word by its object, so that all who map it agree. A private futex is another one, for each address space and
 // address. The sleepers of both are kept at the home of the word's page.
@@ -89,13 +91,46 @@ func (x *Accessor) Expect(addr uint64, value uint32) error {
 	return err
 }
 
+// futexState is what a kernel keeps of the futexes that are homed on it.
+type futexState struct {
+	futexes map[FutexKey][]*sleeper
+	// claimants are the threads that have slept with a Claim, until they are made the heir or send FutexDisclaim.
+	claimants map[FutexKey][]int32
+	// requeueing has the wakes that wait for a requeue, and placed the sleepers whose calls are on their way here (requeue.go).
+	requeueing map[FutexKey]*node.Queue
+	placed     map[node.Name]*sleeper
+}
+
+func newFutexState() futexState {
+	return futexState{map[FutexKey][]*sleeper{}, map[FutexKey][]int32{}, map[FutexKey]*node.Queue{}, map[node.Name]*sleeper{}}
+}
+
 type sleeper struct {
-	task  *node.Task
+	task  *node.Task // or nil until its call has come
 	key   FutexKey
 	bits  uint32
 	woken bool
 	claim Claim
 	heir  bool // see FutexBequeath
+	// ownerEpoch is that of the word's page when it joined the futex.
+	ownerEpoch uint64
+	// leaving says that a requeue is about to wake it, or to send it to next.
+	leaving bool
+	next    SleepOn
+}
+
+func (s *sleeper) wake() {
+	if s.woken = true; s.task != nil {
+		s.task.Wake()
+	}
+}
+
+func (m *Memory) enqueue(key FutexKey, s *sleeper) {
+	s.key, s.ownerEpoch = key, 0
+	if line := key.page(m.node).line; line != nil {
+		s.ownerEpoch = line.ownerEpoch
+	}
+	m.futexes[key] = append(m.futexes[key], s)
 }
 
 // A Claim is a sleeper's wish to own the futex. The zero Claim is none.
@@ -114,7 +149,19 @@ type Sight struct {
 	OwnerEpoch uint64
 }
 
-// Sight is for a FutexWait, in the step in which its word is checked. It ends the page's pairing, within which no owner epoch would
+// isOvertaken reports, at the home, whether a wake in a later owner epoch may have come first.
+func (s Sight) isOvertaken(n *node.Node, key FutexKey) bool {
+	line := key.page(n).line
+	return s.Far && (line == nil || s.OwnerEpoch < line.soundFrom)
+}
+
+func (k FutexKey) noteWake(n *node.Node) {
+	if line := k.page(n).line; line != nil {
+		line.soundFrom = max(line.soundFrom, line.ownerEpoch)
+	}
+}
+
+// Sight is for a FutexWait or a FutexRequeue, in the step in which its word is checked. It ends the page's pairing, within which no owner epoch would
 // tell a wake from before the check from one after it. A guest's copy passes for the oldest.
 func (k FutexKey) Sight(n *node.Node) Sight {
 	p := k.page(n)
@@ -137,7 +184,7 @@ func (k FutexKey) page(n *node.Node) page {
 	return page{}
 }
 
-// FutexWait sleeps until a wake, an interruption or the deadline. It answers true if it has been made the heir.
+// FutexWait sleeps until a wake, an interruption or the deadline. It answers true if it has been made the heir, or with a SleepOn.
 type FutexWait struct {
 	Key      FutexKey
 	Bits     uint32
@@ -145,26 +192,38 @@ type FutexWait struct {
 	Clock    node.Clock // of the deadline
 	Sight    Sight
 	Claim    Claim
-	sleeper  *sleeper
+	// Place, unless it is zero, is from a SleepOn, and stands for the Key and the Bits.
+	Place   node.Name
+	sleeper *sleeper
 }
 
 // Serve runs at the futex's home.
 func (w *FutexWait) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
-	if w.sleeper == nil {
-		if line := w.Key.page(t.Node).line; w.Sight.Far && (line == nil || w.Sight.OwnerEpoch < line.soundFrom) {
-			return nil, ErrOvertaken
+	switch {
+	case w.sleeper != nil:
+	case w.Place != node.Name{}:
+		w.sleeper = m.placed[w.Place]
+		w.sleeper.task = t
+		delete(m.placed, w.Place)
+	case w.Sight.isOvertaken(t.Node, w.Key):
+		return nil, ErrOvertaken
+	default:
+		w.sleeper = &sleeper{task: t, bits: w.Bits, claim: w.Claim}
+		if m.enqueue(w.Key, w.sleeper); w.Claim.TID != 0 && !slices.Contains(m.claimants[w.Key], w.Claim.TID) {
+			m.claimants[w.Key] = append(m.claimants[w.Key], w.Claim.TID)
 		}
-		w.sleeper = &sleeper{task: t, key: w.Key, bits: w.Bits, claim: w.Claim}
-		m.futexes[w.Key] = append(m.futexes[w.Key], w.sleeper)
 	}
 	var err error
 	switch {
 	case w.sleeper.woken && w.sleeper.heir:
+		m.disclaim(w.Key, w.Claim.TID)
 		return true, nil
+	case w.sleeper.woken && w.sleeper.next != SleepOn{}:
+		return w.sleeper.next, nil
 	case w.sleeper.woken:
 		return nil, nil
-	case w.sleeper.heir:
+	case w.sleeper.heir || w.sleeper.leaving:
 		return nil, node.ErrWait
 	case t.Node.Read(w.Clock) >= w.Deadline:
 		err = abi.ETIMEDOUT
@@ -213,13 +272,37 @@ func (b FutexBequeath) Serve(t *node.Task) (any, error) {
 	return oldest.claim.TID, nil
 }
 
-// FutexWake wakes Count sleepers, and moves Requeue more to another futex. It answers how many in all.
+// FutexDisclaim ends a thread's Claim.
+type FutexDisclaim struct {
+	Key FutexKey
+	TID int32
+}
+
+// Serve runs at the futex's home.
+func (d FutexDisclaim) Serve(t *node.Task) (any, error) {
+	Of(t.Node).disclaim(d.Key, d.TID)
+	return nil, nil
+}
+
+func (m *Memory) disclaim(key FutexKey, tid int32) {
+	if m.claimants[key] = slices.DeleteFunc(m.claimants[key], func(other int32) bool { return other == tid }); len(m.claimants[key]) == 0 {
+		delete(m.claimants, key)
+	}
+}
+
+// FutexClaimed answers whether some thread has a Claim, even if that is not asleep just now.
+type FutexClaimed struct{ Key FutexKey }
+
+// Serve runs at the futex's home.
+func (c FutexClaimed) Serve(t *node.Task) (any, error) {
+	return len(Of(t.Node).claimants[c.Key]) > 0, nil
+}
+
+// FutexWake wakes up to Count sleepers, and answers how many.
 type FutexWake struct {
-	Key     FutexKey
-	Bits    uint32
-	Count   int
-	To      FutexKey
-	Requeue int
+	Key   FutexKey
+	Bits  uint32
+	Count int
 	// Heir, unless it is 0, is the one to wake. No other wake reaches an heir.
 	Heir int32
 }
@@ -227,24 +310,18 @@ type FutexWake struct {
 // Serve runs at the futex's home.
 func (w FutexWake) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
-	if line := w.Key.page(t.Node).line; line != nil {
-		line.soundFrom = max(line.soundFrom, line.ownerEpoch)
+	if requeue := m.requeueing[w.Key]; requeue != nil {
+		return nil, requeue.Wait(t)
 	}
-	taken := m.takeSleepers(w.Key, w.Count+w.Requeue, func(s *sleeper) bool {
+	w.Key.noteWake(t.Node)
+	taken := m.takeSleepers(w.Key, w.Count, func(s *sleeper) bool {
 		if s.heir || w.Heir != 0 {
 			return s.heir && s.claim.TID == w.Heir
 		}
 		return s.bits&w.Bits != 0
 	})
-	for i, s := range taken {
-		// One that would have to change homes is woken instead, which futexes allow at any time.
-		if i >= w.Count && w.To.Home() == t.Node.ID {
-			s.key = w.To
-			m.futexes[w.To] = append(m.futexes[w.To], s)
-		} else {
-			s.woken = true
-			s.task.Wake()
-		}
+	for _, s := range taken {
+		s.wake()
 	}
 	return uint64(len(taken)), nil
 }

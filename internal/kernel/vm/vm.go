@@ -20,10 +20,10 @@ func RoundDown(addr uint64) uint64 { return addr &^ (PageSize - 1) }
 
 // Memory is one kernel's share of all this.
 type Memory struct {
-	node    *node.Node
-	spaces  map[node.Name]*Space
-	files   shelf.Map[ObjectID, *Object]
-	futexes map[FutexKey][]*sleeper
+	node   *node.Node
+	spaces map[node.Name]*Space
+	files  shelf.Map[ObjectID, *Object]
+	futexState
 	intents intents
 	frames  int
 	// fileFrames counts the frames that hold pages of files, copies among them.
@@ -48,7 +48,9 @@ type Memory struct {
 	allowance allowance
 	stored    stored
 	fileLines fileLines
-	cooling   cooling
+	// cuts counts those in the histories of the files that are homed here.
+	cuts    int
+	cooling cooling
 	// room is the last machine.Input.Room.
 	room    uint64
 	holds   holds
@@ -88,7 +90,7 @@ type Memory struct {
 var part = node.NewPart(func(n *node.Node) *Memory {
 	return &Memory{
 		node: n, allowance: firstAllowance(n.Self()), spaces: map[node.Name]*Space{}, sought: map[ObjectID]bool{},
-		futexes: map[FutexKey][]*sleeper{}, halfCome: map[node.Name]*node.Queue{}, merged: map[uint64]*frame{},
+		futexState: newFutexState(), halfCome: map[node.Name]*node.Queue{}, merged: map[uint64]*frame{},
 		making: map[ObjectID]*makings{}, bindings: map[ObjectID]Bindings{},
 	}
 })
