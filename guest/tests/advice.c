@@ -338,3 +338,23 @@ CASE(data_is_limited_to_what_is_private_and_writable) {
     OK(mprotect(p, 60 * MIB, READ_WRITE));
     OK(mprotect(p, 90 * MIB, READ_WRITE));
 }
+
+static int resident_pages(void *p, int pages) {
+    unsigned char flags[pages];
+    int count = 0;
+    OK(mincore(p, pages * PAGE, flags));
+    for (int i = 0; i < pages; i++) count += flags[i] & 1;
+    return count;
+}
+
+CASE(locked_pages_are_resident) {
+    char *p = private_memory(8 * PAGE);
+    on_cpu(1);
+    OK(mlock2(p, 8 * PAGE, MLOCK_ONFAULT));
+    CHECK_EQ(resident_pages(p, 8), 0);
+    OK(mlock(p + 1, 7 * PAGE));
+    CHECK_EQ(resident_pages(p, 8), 8);
+    OK(mprotect(p, PAGE, PROT_NONE));
+    CHECK_ERR(mlock(p, PAGE), ENOMEM);
+    CHECK_EQ(resident_pages(OK(mmap(NULL, 4 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_LOCKED, -1, 0)), 4), 4);
+}

@@ -420,3 +420,20 @@ CHIP_CASE(other_kinds_are_refused) {
     }
     ABSENT("/proc/self/ns/pid");
 }
+
+MOUNT_CASE(lowered_limit_counts_the_objects_that_there_are) {
+    OK(unshare(CLONE_NEWIPC));
+    atomic_int *made = shared_memory(PAGE);
+    int queues[4];
+    for (int i = 0; i < COUNT(queues); i++) queues[i] = OK(msgget(IPC_PRIVATE, 0600));
+    OK(msgctl(queues[0], IPC_RMID, NULL));
+    OK(write_text("/proc/sys/kernel/msgmni", 0, "5"));
+    pid_t children[4];
+    for (int i = 0; i < COUNT(children); i++) children[i] = CHILD(i, if (msgget(i % 2 * i, IPC_CREAT | 0600) >= 0) ++*made; else CHECK_EQ(errno, ENOSPC));
+    for (int i = 0; i < COUNT(children); i++) EXITS(children[i], 0);
+    CHECK_EQ(*made, 2);
+    OK(msgctl(queues[3], IPC_RMID, NULL));
+    int last = OK(msgget(9, IPC_CREAT | 0600));
+    CHECK_EQ(msgget(9, IPC_CREAT | 0600), last);
+    CHECK_ERR(msgget(IPC_PRIVATE, 0600), ENOSPC);
+}

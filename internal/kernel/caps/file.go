@@ -121,6 +121,11 @@ type Endless interface {
 	Endless()
 }
 
+// Unmoved is a File that is not Sized, and of which any lseek gives 0 all the same, such as an eventfd.
+type Unmoved interface {
+	Unmoved()
+}
+
 // Distant is a Sized file whose bytes come from outside the chip, so that a Read may wait for ever.
 type Distant interface {
 	Distant()
@@ -265,3 +270,9 @@ func (Inert) Stat(*node.Task, *Call) (abi.Stat, error) { return abi.Stat{Mode: 0
 
 // Close does nothing.
 func (Inert) Close(*node.Task, *Call) error { return nil }
+
+// Notifier is Inert for the files that only tell of events, as an eventfd or an epoll does.
+type Notifier struct{ Inert }
+
+// Unmoved implements Unmoved.
+func (Notifier) Unmoved() {}

@@ -333,6 +333,7 @@ type Seek struct {
 func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	file, sized := d.File().(Sized)
 	_, endless := file.(Endless)
+	_, unmoved := d.File().(Unmoved)
 	_, distant := file.(Distant)
 	if _, shared := file.(HostShared); shared { // it must hear of every seek
 		distant = false
@@ -340,10 +341,10 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	switch {
 	case s.Whence < abi.SEEK_SET || s.Whence > abi.SEEK_HOLE:
 		return nil, abi.EINVAL
+	case endless || unmoved:
+		return int64(0), nil
 	case !sized:
 		return nil, abi.ESPIPE
-	case endless:
-		return int64(0), nil
 	case distant && s.Whence == abi.SEEK_CUR && s.Offset == 0: // many programs ask as they start, and must not wait for a reader
 		return d.Offset, nil
 	case distant && s.EndsCopy:

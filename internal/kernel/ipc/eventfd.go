@@ -19,7 +19,7 @@ const (
 )
 
 type eventFD struct {
-	caps.Inert
+	caps.Notifier
 	fs.AnonymousInode
 	Counter
 	count     uint64

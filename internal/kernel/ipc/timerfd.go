@@ -16,7 +16,7 @@ func init() { codec.Register((*timerFD)(nil), SetTimer{}, Timer{}) }
 // timerFD has no task of its own: expiries are counted when somebody looks, and whoever waits for one
 // sets their own alarm. So a timer that nobody watches keeps no kernel awake.
 type timerFD struct {
-	caps.Inert
+	caps.Notifier
 	fs.AnonymousInode
 	Counter
 	// base is the clock that it was made with, and by the one that due is by. A length of time is always monotonic.

@@ -17,7 +17,7 @@ func init() {
 
 // An Epoll is a list of interests that is kept between waits.
 type Epoll struct {
-	caps.Inert
+	caps.Notifier
 	fs.AnonymousInode
 	name   node.Name
 	items  map[itemKey]*item

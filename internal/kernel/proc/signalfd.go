@@ -15,7 +15,7 @@ func init() { codec.Register((*signalFD)(nil), pendingSignals{}, WatchSignals{},
 
 // A signalFD is only a set of signals. Those that it shows, to a read or a poll, are of whichever thread makes that.
 type signalFD struct {
-	caps.Inert
+	caps.Notifier
 	fs.AnonymousInode
 	ipc.Counter
 	wanted  abi.SigSet

@@ -2,7 +2,6 @@
 package seccomp
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -31,7 +30,7 @@ type Filters struct {
 type filter struct {
 	name    node.Name
 	program []bpf.RawInstruction
-	machine *bpf.VM `codec:"-"`
+	machine machine `codec:"-"`
 }
 
 // Mode is as PR_GET_SECCOMP gives it, and is followed by the number of filters.
@@ -88,7 +87,7 @@ func (f *Filters) Extends(older *Filters) bool {
 }
 
 // compile admits only the instructions that Linux admits in a filter.
-func compile(raw []bpf.RawInstruction) (*bpf.VM, error) {
+func compile(raw []bpf.RawInstruction) (machine, error) {
 	program := make([]bpf.Instruction, len(raw))
 	for i := range raw {
 		program[i] = raw[i].Disassemble()
@@ -98,12 +97,12 @@ func compile(raw []bpf.RawInstruction) (*bpf.VM, error) {
 			valid = in.Size == 4 && in.Off%4 == 0 && in.Off < dataSize
 		case bpf.LoadExtension:
 			valid, program[i] = in.Num == bpf.ExtLen, bpf.LoadConstant{Dst: bpf.Register(raw[i].Op & 1), Val: dataSize}
-		case bpf.NegateA: // which the library does not run
+		case bpf.NegateA:
 			program[i] = bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: math.MaxUint32}
 		case bpf.ALUOpConstant:
-			valid = in.Op != bpf.ALUOpMod && (in.Val < 32 || in.Op != bpf.ALUOpShiftLeft && in.Op != bpf.ALUOpShiftRight)
+			valid = isOperation(in.Op) && (in.Val < 32 || in.Op != bpf.ALUOpShiftLeft && in.Op != bpf.ALUOpShiftRight)
 		case bpf.ALUOpX:
-			valid = in.Op != bpf.ALUOpMod
+			valid = isOperation(in.Op)
 		case bpf.RawInstruction, bpf.LoadIndirect, bpf.LoadMemShift:
 			valid = false
 		}
@@ -114,7 +113,8 @@ func compile(raw []bpf.RawInstruction) (*bpf.VM, error) {
 	if !storesBeforeLoading(raw, program) {
 		return nil, abi.EINVAL
 	}
-	return bpf.NewVM(program)
+	_, err := bpf.NewVM(program)
+	return program, err
 }
 
 // storesBeforeLoading reports whether each word of scratch memory that is loaded has been stored on every way there.
@@ -149,18 +149,17 @@ func storesBeforeLoading(raw []bpf.RawInstruction, program []bpf.Instruction) bo
 
 // Judge returns the gravest action that any filter asks for, with its data.
 func (f *Filters) Judge(number, pc uint64, args [6]uint64) (action uint32, data uint16) {
-	input := make([]byte, 0, dataSize)
-	for _, field := range append([]uint64{number&math.MaxUint32 | abi.AUDIT_ARCH_RISCV64<<32, pc}, args[:]...) {
-		// The library loads words as from a packet.
-		input = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(input, uint32(field)), uint32(field>>32))
+	var input [dataSize / 4]uint32
+	for i, field := range append([]uint64{number&math.MaxUint32 | abi.AUDIT_ARCH_RISCV64<<32, pc}, args[:]...) {
+		input[2*i], input[2*i+1] = uint32(field), uint32(field>>32)
 	}
 	action = abi.SECCOMP_RET_ALLOW
 	for _, each := range slices.Backward(f.list) {
 		if each.machine == nil {
 			each.machine, _ = compile(each.program) // it has passed before
 		}
-		verdict, _ := each.machine.Run(input) // a failure gives 0, which kills
-		if asked := uint32(verdict) &^ math.MaxUint16; int32(asked) < int32(action) {
+		verdict := each.machine.run(&input)
+		if asked := verdict &^ math.MaxUint16; int32(asked) < int32(action) {
 			action, data = asked, uint16(verdict)
 		}
 	}

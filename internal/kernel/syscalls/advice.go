@@ -12,16 +12,15 @@ import (
 // The calls that say or ask how memory is kept, and leave the mappings where they are.
 
 func init() {
-	const lockGap = "a locked page is given memory when it is first touched"
 	codec.Register(setNewMarks(0))
 	declare(
 		Syscall{Name: "madvise", Run: sysMadvise, Gap: "hints are ignored, but for MADV_NOHUGEPAGE"},
 		Syscall{Name: "msync", Run: sysMsync},
 		Syscall{Name: "mincore", Run: sysMincore},
-		Syscall{Name: "mlock", Run: lockRange(marking(vm.Locked, vm.OnFault)), Gap: lockGap},
-		Syscall{Name: "mlock2", Run: sysMlock2, Gap: lockGap},
+		Syscall{Name: "mlock", Run: lockRange(marking(vm.Locked, vm.OnFault))},
+		Syscall{Name: "mlock2", Run: sysMlock2},
 		Syscall{Name: "munlock", Run: lockRange(marking(0, vm.Locked|vm.OnFault))},
-		Syscall{Name: "mlockall", Run: sysMlockall, Gap: lockGap},
+		Syscall{Name: "mlockall", Run: sysMlockall, Gap: "only what mmap adds later is given memory before it is touched"},
 		Syscall{Name: "munlockall", Run: func(c *Call) (uint64, error) { return markAll(c, 0, vm.Locked|vm.OnFault, 0) }},
 	)
 }
@@ -131,8 +130,19 @@ func sysMincore(c *Call) (uint64, error) {
 // lockRange is a handler for a range that may start anywhere in a page.
 func lockRange(change vm.Change) handler {
 	return func(c *Call) (uint64, error) {
-		c.Args[0], c.Args[1] = vm.RoundDown(c.Args[0]), c.Args[1]+c.Args[0]%vm.PageSize
-		return changeRange(c, change, abi.ENOMEM)
+		s := rangeOf(c)
+		if s.populating == nil {
+			c.Args[0], c.Args[1] = vm.RoundDown(c.Args[0]), c.Args[1]+c.Args[0]%vm.PageSize
+			if _, err := changeRange(c, change, abi.ENOMEM); err != nil || change.Marks != vm.Locked {
+				return 0, err
+			}
+			s.populating = &populating{next: c.Args[0], end: c.Args[0] + vm.RoundUp(c.Args[1])}
+		}
+		err := s.populating.step(c)
+		if err == abi.EINVAL || err == abi.EFAULT {
+			err = abi.ENOMEM
+		}
+		return 0, err
 	}
 }
 

@@ -130,7 +130,9 @@ func sysSendfile(c *Call) (uint64, error) {
 			return err
 		case !permitted(in, out):
 			return abi.EBADF
-		case !in.rereadable() || out.appends():
+		case out.is(abi.S_IFIFO) && (in.rereadable() || in.is(abi.S_IFSOCK)):
+			return nil
+		case !in.rereadable() || out.appends() || out.is(0): // as an eventfd is
 			return abi.EINVAL
 		}
 		return nil
@@ -261,7 +263,9 @@ func (x *copier) splice(c *Call, a copyArguments, size int) error {
 
 func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 	size := int(min(x.size-uint64(x.done), caps.MaxTransfer))
-	if x.in.stream() {
+	if x.in.stream() && size == 0 {
+		return false, nil
+	} else if x.in.stream() {
 		return false, x.splice(c, a, size)
 	}
 	if err := c.guard(x.in.cap); err != nil { // bytes that have been read may wait long for room

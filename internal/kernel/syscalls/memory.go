@@ -68,13 +68,10 @@ func sysMmap(c *Call) (uint64, error) {
 	s := mmapOf(c)
 	if s.mapped == 0 {
 		addr, err := s.makeMapping(c)
-		if err != nil || c.Args[3]&(abi.MAP_POPULATE|abi.MAP_NONBLOCK) != abi.MAP_POPULATE {
+		if locked := s.change.Marks&(vm.Locked|vm.OnFault) == vm.Locked; err != nil || !locked && c.Args[3]&(abi.MAP_POPULATE|abi.MAP_NONBLOCK) != abi.MAP_POPULATE {
 			return addr, err
 		}
-		s.mapped, s.populating = addr, populating{addr, addr + vm.RoundUp(c.Args[1]), riscv.Read}
-		if s.change.Prot&riscv.Write != 0 && !s.change.Shared {
-			s.populating.access = riscv.Write
-		}
+		s.mapped, s.populating = addr, populating{next: addr, end: addr + vm.RoundUp(c.Args[1])}
 	}
 	return s.mapped, onlyWaiting(s.populating.step(c)) // as on Linux, the mapping stands whatever comes of that
 }
@@ -186,9 +183,10 @@ func refuseMmap(c *Call, refusal abi.Errno) error {
 }
 
 type rangeState struct {
-	change vm.Change
-	limits memoryLimits
-	sync   *folderSync // once msync has done the rest
+	change     vm.Change
+	limits     memoryLimits
+	sync       *folderSync // once msync has done the rest
+	populating *populating // once mlock has
 }
 
 var rangeOf = stateOf[rangeState]()

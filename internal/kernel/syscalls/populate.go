@@ -10,7 +10,8 @@ import (
 // A populating touches each page of a range, as the guest's own loads or stores would.
 type populating struct {
 	next, end uint64
-	access    riscv.Access
+	// access is 0 for what suits each mapping, as MAP_POPULATE and mlock have it.
+	access riscv.Access
 }
 
 // step returns ErrWait, nil, ERESTARTNOINTR, or what MADV_POPULATE_READ gives for the first page that would fault.
@@ -25,7 +26,7 @@ func (p *populating) step(c *Call) error {
 		} else if err := vm.AwaitSolvency(c.Task); err != nil {
 			return err
 		}
-		switch err := c.Mem.Fault(p.next, p.access); err {
+		switch err := p.touch(c); err {
 		case nil:
 		case node.ErrWait:
 			return err
@@ -40,6 +41,13 @@ func (p *populating) step(c *Call) error {
 		p.next += vm.PageSize
 	}
 	return nil
+}
+
+func (p *populating) touch(c *Call) error {
+	if p.access == 0 {
+		return c.Mem.Populate(p.next)
+	}
+	return c.Mem.Fault(p.next, p.access)
 }
 
 var populatingOf = stateOf[populating]()

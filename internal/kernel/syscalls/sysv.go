@@ -12,11 +12,10 @@ import (
 // What the three kinds of System V IPC have in common: the calls that get an object, and most of those that control it.
 
 func init() {
-	const limitsGap = "a limit on the number of objects that the job has lowered counts only those with the lowest indexes"
 	declare(
-		Syscall{Name: "msgget", Run: func(c *Call) (uint64, error) { return getIPC(c, sysv.Queue, 0, c.Args[1]) }, Changes: true, Gap: limitsGap},
-		Syscall{Name: "semget", Run: sysSemget, Changes: true, Gap: limitsGap},
-		Syscall{Name: "shmget", Run: func(c *Call) (uint64, error) { return getIPC(c, sysv.Segment, c.Args[1], c.Args[2]) }, Changes: true, Gap: limitsGap + "; no huge pages"},
+		Syscall{Name: "msgget", Run: func(c *Call) (uint64, error) { return getIPC(c, sysv.Queue, 0, c.Args[1]) }, Changes: true},
+		Syscall{Name: "semget", Run: sysSemget, Changes: true},
+		Syscall{Name: "shmget", Run: func(c *Call) (uint64, error) { return getIPC(c, sysv.Segment, c.Args[1], c.Args[2]) }, Changes: true, Gap: "no huge pages"},
 		Syscall{Name: "msgctl", Run: sysMsgctl},
 		Syscall{Name: "semctl", Run: sysSemctl},
 		Syscall{Name: "shmctl", Run: sysShmctl},

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
 )
 
 // Marks are what mmap, mlock and madvise have said of a mapping.
@@ -91,4 +92,15 @@ func (s *Space) heedMarks() {
 			}
 		}
 	}
+}
+
+// Populate is Fault, for a store if the mapping is private and allows that, and otherwise for a load.
+func (x *Accessor) Populate(addr uint64) error {
+	_, m, err := x.Space.mapping(x.task, addr, 0)
+	if err != nil {
+		return err
+	} else if m.Prot&riscv.Write != 0 && !m.Shared {
+		return x.Fault(addr, riscv.Write)
+	}
+	return x.Fault(addr, riscv.Read)
 }

@@ -18,7 +18,9 @@ import (
 //
 // Invariant: at most one object has a key, and it is the one that the key's home remembers.
 
-func init() { codec.Register((*Get)(nil), (*create)(nil), confirm{}, confirmed{}, forgetKey{}, Got{}) }
+func init() {
+	codec.Register((*Get)(nil), (*create)(nil), (*createIfFew)(nil), confirm{}, confirmed{}, forgetKey{}, Got{})
+}
 
 type key struct {
 	kind      Kind
@@ -54,6 +56,9 @@ type Get struct {
 // Limits are those of the caller's job, for one kind of object. Bytes is a new queue's capacity, or the most that a segment can have.
 type Limits struct{ Objects, Bytes uint64 }
 
+// usualObjects are the limits that a job begins with. These and higher ones bound the indexes, which all namespaces share.
+var usualObjects = [kinds]uint64{Queue: abi.MSGMNI, Set: abi.SEMMNI, Segment: abi.SHMMNI}
+
 // Got is an object, and whether it has just been made.
 type Got struct {
 	ID  ID
@@ -65,14 +70,19 @@ func (g *Get) key() key { return key{g.Kind, g.Key, namespaceOf(g.By)} }
 // Do makes the request, as node.Do would.
 func (g *Get) Do(t *node.Task, ask *node.Ask) (Got, error) {
 	if g.Key == abi.IPC_PRIVATE {
-		return node.Do[Got](t, ask, t.Node.ID, g.creation())
+		return g.make(t, ask, t.Node.ID)
 	}
 	return node.Do[Got](t, ask, g.key().home(t.Node), g)
 }
 
 // Serve implements node.Request.
 func (g *Get) Serve(t *node.Task) (any, error) {
-	k, keys := g.key(), part.Of(t.Node).keys
+	return g.key().inTurn(t, func(entry *keyEntry) (Got, error) { return g.open(t, entry) })
+}
+
+// inTurn takes a step of some work, at the key's home, while no other is under way for that key.
+func (k key) inTurn(t *node.Task, step func(*keyEntry) (Got, error)) (any, error) {
+	keys := part.Of(t.Node).keys
 	if keys[k] == nil {
 		keys[k] = new(keyEntry)
 	}
@@ -80,7 +90,7 @@ func (g *Get) Serve(t *node.Task) (any, error) {
 	if err := entry.line.Lock(t); err != nil {
 		return nil, err
 	}
-	id, err := g.open(t, entry)
+	id, err := step(entry)
 	if err != node.ErrWait {
 		entry.line.Unlock(t)
 		dropIfUnused(t.Node, k)
@@ -107,7 +117,7 @@ func (g *Get) open(t *node.Task, entry *keyEntry) (Got, error) {
 	if g.Flags&abi.IPC_CREAT == 0 {
 		return Got{}, abi.ENOENT
 	}
-	got, err := node.Do[Got](t, &g.create, t.From, g.creation())
+	got, err := g.make(t, &g.create, t.From)
 	entry.id, entry.taken = got.ID, err == nil
 	return got, err
 }
@@ -153,6 +163,41 @@ func (f forgetKey) Deliver(n *node.Node, _ node.ID) {
 		entry.taken = false
 		dropIfUnused(n, f.key)
 	}
+}
+
+// make has the object made, on the caller's kernel if that has room.
+func (g *Get) make(t *node.Task, ask *node.Ask, caller node.ID) (Got, error) {
+	if g.Limits.Objects >= usualObjects[g.Kind] {
+		return node.Do[Got](t, ask, caller, g.creation())
+	}
+	r := &createIfFew{create: g.creation(), most: g.Limits.Objects, by: g.By, caller: caller}
+	r.create.limits.Objects = usualObjects[g.Kind]
+	return node.Do[Got](t, ask, r.turn().home(t.Node), r)
+}
+
+// createIfFew is create under a limit that has been lowered. It counts the namespace's objects, while no other does.
+type createIfFew struct {
+	create *create
+	most   uint64
+	by     *cred.Credentials
+	caller node.ID
+
+	counting node.Round
+	creating node.Ask
+}
+
+// turn is a key that no object has.
+func (r *createIfFew) turn() key { return key{r.create.kind, abi.IPC_PRIVATE, r.create.namespace} }
+
+func (r *createIfFew) Serve(t *node.Task) (any, error) {
+	return r.turn().inTurn(t, func(*keyEntry) (Got, error) {
+		if objects, err := List(t, &r.counting, r.create.kind, r.by); err != nil {
+			return Got{}, err
+		} else if uint64(len(objects)) >= r.most {
+			return Got{}, abi.ENOSPC
+		}
+		return node.Do[Got](t, &r.creating, r.caller, r.create)
+	})
 }
 
 // create makes an object on the first kernel that has a free index, starting with the caller's.
