@@ -59,3 +59,11 @@ func TestALoopOfShortProgramsStarvesNobody(t *testing.T) {
 	expect(t, "a short job", run(t, on(t, chip, "exec", "echo", "hi")), "hi\n")
 	run(t, on(t, chip, "exec", compile(t, crossCompiler, greedSource), "compute", "20"))
 }
+
+func TestLinksAndAttributesCountAgainstAQuota(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "3")
+	volumeCommand(t, chip, "create", "v", "--quota", "64KiB").ends(0)
+	run(t, on(t, chip, "exec", "--volume", "v:/v", "--cwd", "/v", compile(t, crossCompiler, "testdata/quota.c")))
+	expectVolumes(t, chip, message.Volume{Name: "v", Quota: 64 << 10, Used: 4 << 10})
+}

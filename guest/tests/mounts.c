@@ -572,3 +572,72 @@ CHIP_CASE(image_stays_read_only) {
     TMPFS("/var/tmp", 0, NULL); /* for the job's end to free */
     PUT("/var/tmp/file", "text");
 }
+
+/* /var/tmp and /root are mounts, as they are to a job that has mounted nothing. */
+static void restrict_what_is_open(void) {
+    on_cpu(1);
+    OK(mkdir("/var/tmp/dir", 0755));
+    int writer = OK(open("/var/tmp/dir/file", O_CREAT | O_WRONLY, 0644));
+    on_cpu(2);
+    int reader = OK(open("/var/tmp/dir/file", O_RDONLY)), dir = OK(open("/var/tmp/dir", O_RDONLY));
+    int other = OK(open("/root", O_TMPFILE | O_WRONLY, 0644));
+    EXITS(CHILD(3, CHECK_ERR(restrict_mount("/var/tmp", MS_RDONLY), EBUSY)), 0);
+    OK(close(writer));
+    OK(restrict_mount("/var/tmp", MS_RDONLY | MS_NOEXEC));
+    CHECK_ERR(fchmod(reader, 0600), EROFS);
+    CHECK_ERR(futimens(dir, NULL), EROFS);
+    CHECK_ERR(unlinkat(dir, "file", 0), EROFS);
+    CHECK_ERR(mmap(NULL, PAGE, PROT_EXEC, MAP_PRIVATE, reader, 0), EPERM);
+    OK(fchmod(other, 0600));
+    OK(restrict_mount("/var/tmp", 0));
+    OK(fchmod(reader, 0600));
+    OK(unlinkat(dir, "file", 0));
+    OK(rmdir("/var/tmp/dir"));
+}
+
+static void link_out_of_a_read_only_mount(void) {
+    PUT("/var/tmp/fixed", "");
+    OK(restrict_mount("/var/tmp", MS_RDONLY));
+    on_cpu(2);
+    CHECK_ERR(link("/var/tmp/fixed", "/root/loose"), EXDEV);
+    OK(restrict_mount("/var/tmp", 0));
+    OK(unlink("/var/tmp/fixed"));
+}
+
+static void mount_as_a_job_has(void) { TMPFS("/var/tmp", 0, NULL), TMPFS("/root", 0, NULL); }
+
+MOUNT_CASE(remount_binds_open_files) { mount_as_a_job_has(), restrict_what_is_open(); }
+CHIP_CASE(first_remount_binds_open_files) { restrict_what_is_open(); }
+MOUNT_CASE(no_link_leaves_a_read_only_mount) { mount_as_a_job_has(), link_out_of_a_read_only_mount(); }
+CHIP_CASE(no_link_leaves_a_given_mount_that_is_read_only) { link_out_of_a_read_only_mount(); }
+
+CHIP_CASE(no_name_leaves_or_enters_dev_shm) {
+    OK(mkdir("/dev/shm/tree", 0755));
+    PUT("/dev/shm/tree/file", ""), PUT("file", "");
+    CHECK_ERR(rename("/dev/shm/tree", "tree"), EXDEV);
+    CHECK_ERR(link("/dev/shm/tree/file", "other"), EXDEV);
+    CHECK_ERR(rename("file", "/dev/shm/tree/other"), EXDEV);
+    OK(link("/dev/shm/tree/file", "/dev/shm/other"));
+    OK(rename("/dev/shm/other", "/dev/shm/tree/other"));
+    OK(nftw("/dev/shm/tree", remove_entry, 8, FTW_DEPTH));
+}
+
+MOUNT_CASE(watchers_have_heard_when_umount_returns) {
+    for (int cpu = 0; cpu < 4; cpu++) {
+        TMPFS("m", 0, "");
+        on_cpu(cpu);
+        int watcher = OK(inotify_init1(IN_NONBLOCK)), top = OK(inotify_add_watch(watcher, "m", IN_CREATE));
+        OK(umount("m"));
+        expect_event(watcher, top, IN_UNMOUNT | IN_ISDIR);
+    }
+}
+
+MOUNT_CASE(rename_finds_a_loop_before_a_mount_point) {
+    OK(mkdir("a", 0755)), OK(mkdir("a/b", 0755));
+    TMPFS("a/b/m", 0, "");
+    on_cpu(2);
+    CHECK_ERR(rename("a", "a/b/m"), EINVAL);
+    CHECK_ERR(rename("a/b/m", "a"), ENOTEMPTY);
+    CHECK_ERR(renameat2(AT_FDCWD, "a/b/m", AT_FDCWD, "a", RENAME_EXCHANGE), EINVAL);
+    CHECK_ERR(rename("a/b/m", "c"), EBUSY);
+}

@@ -56,7 +56,7 @@ func (k *Kernel) reviewMemory() {
 }
 
 func countOverhead(n *node.Node) {
-	vm.Of(n).SetOverhead(proc.Of(n).Overhead() + fs.Overhead(n) + caps.Overhead(n) + ipc.Buffered(n) + vm.Of(n).StoredOverhead() + vm.Of(n).LineOverhead())
+	vm.Of(n).SetOverhead(proc.Of(n).Overhead() + fs.Overhead(n) + caps.Overhead(n) + ipc.Buffered(n) + vm.Of(n).StoredOverhead() + vm.Of(n).LineOverhead() + vm.Of(n).CutOverhead())
 }
 
 // victim is the process that holds most of this kernel's memory, unless that is dying already.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/codec"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/proc"
@@ -49,6 +50,54 @@ func TestWhatFitsLives(t *testing.T) {
 	t.Parallel()
 	eachOnSmallPool(t, greed{args: "sparse 5"}, greed{args: "readers 6"}, greed{"readers 2", message.Start{Memory: 4 << 20}}, greed{args: "fork_afar 9"},
 		greed{args: "read_after_fork 9"})
+}
+
+func TestEndedTraceesCountAgainstTheirTracer(t *testing.T) {
+	t.Parallel()
+	onSmallPool(t, []greed{{args: "tracees 8"}})
+}
+
+func TestOnlyKillsThatHappenAreReported(t *testing.T) {
+	t.Parallel()
+	const kernels = 3
+	guest := compile(t, "testdata/quitters.c")
+	eachSeed(t, 1, func(seed uint64) error {
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0)})
+		defer chip.Close()
+		// The delay closes in on the one at which the end and the kill meet.
+		for early, late := 0, 100_000; late-early > 50; {
+			delay := (early + late) / 2
+			kills, notes, err := countKills(chip, message.Start{Args: []string{"/guest", fmt.Sprint(delay)}, Memory: 6 << 20})
+			if err != nil || kills != len(notes) {
+				return fmt.Errorf("with a delay of %d µs, %d were killed, and the notes are %q: %v", delay, kills, notes, err)
+			} else if kills == 0 {
+				early = delay
+			} else {
+				late = delay
+			}
+		}
+		return nil
+	})
+}
+
+func countKills(chip *sim.Chip, job message.Start) (kills int, notes []string, _ error) {
+	client, err := chip.Attach(0, sim.AnyInstance)
+	if err != nil {
+		return 0, nil, err
+	}
+	client.Send(codec.Append(nil, job))
+	for {
+		payload, err := client.Recv()
+		if err != nil {
+			return 0, nil, err
+		}
+		switch m, _ := codec.Decode(payload); m := m.(type) {
+		case message.Data:
+			kills += strings.Count(string(m.Bytes), "killed")
+		case message.Done:
+			return kills, m.Notes, client.Close()
+		}
+	}
 }
 
 func eachOnSmallPool(t *testing.T, cases ...greed) {

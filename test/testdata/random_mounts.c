@@ -20,18 +20,6 @@ static void show(const char *call, const char *from, const char *to, long result
     printf("%s %s %s: %s\n", call, from, to, result < 0 ? strerrorname_np(errno) : "ok");
 }
 
-/* Takes one error for another. Where a call is wrong in two ways, a chip may name the other. */
-static int alike(int result, int error, int other) {
-    if (errno == error) errno = other;
-    return result;
-}
-
-/* To unmount the root would leave the other steps nothing to do. */
-static int is_root(const char *path) {
-    struct stat file, root;
-    return !stat(path, &file) && !stat("/", &root) && file.st_dev == root.st_dev && file.st_ino == root.st_ino;
-}
-
 static int by_text(const void *a, const void *b) { return strcmp(*(char **)a, *(char **)b); }
 
 /* Prints each mount's place, root, access and source, and returns how many there are. */
@@ -70,8 +58,8 @@ static void step(int number, int *mounts) {
     switch (kind) {
     case 0 ... 1: show("tmpfs", a, "", mount(options, a, "tmpfs", 0, options)); break;
     case 2 ... 4: show(coin ? "rbind" : "bind", a, b, mount(a, b, NULL, MS_BIND | coin * MS_REC, NULL)); break;
-    case 5 ... 6: show(rare ? "detach" : "umount", a, "", is_root(a) ? 0 : umount2(a, rare * MNT_DETACH)); break;
-    case 7: show("move", a, b, alike(mount(a, b, NULL, MS_MOVE, NULL), ENOENT, EINVAL)); break;
+    case 5 ... 6: show(rare ? "detach" : "umount", a, "", umount2(a, rare * MNT_DETACH)); break;
+    case 7: show("move", a, b, mount(a, b, NULL, MS_MOVE, NULL)); break;
     case 8: show("restrict", a, "", mount(NULL, a, NULL, MS_REMOUNT | MS_BIND | rare * MS_RDONLY | coin * MS_NOEXEC, NULL)); break;
     case 9: show("propagate", a, "", mount(NULL, a, NULL, (rare ? MS_UNBINDABLE : MS_PRIVATE) | coin * MS_REC, NULL)); break;
     case 10: show("pivot", a, b, syscall(SYS_pivot_root, a, b)); break;
@@ -79,7 +67,7 @@ static void step(int number, int *mounts) {
     case 12 ... 17: show("mkdir", a, "", mkdir(a, 0700 | number % 64)); break;
     case 18: show("creat", a, "", fd = creat(strcat(a, "/f"), 0600 | number % 64)), close(fd); break;
     case 19: show(coin ? "rmdir" : "unlink", a, "", coin ? rmdir(a) : unlink(a)); break;
-    case 20: show("rename", a, b, alike(alike(rename(a, b), EINVAL, EBUSY), ENOTEMPTY, EBUSY)); break;
+    case 20: show("rename", a, b, rename(a, b)); break;
     case 21: show("chown", a, "", chown(a, number, 0)); break;
     case 22 ... 23: show("chdir", a, "", chdir(a)), show("getcwd", text, "", syscall(SYS_getcwd, text, sizeof text)); break;
     case 24: close(held), show("hold", a, "", held = open(a, O_RDONLY)); break;

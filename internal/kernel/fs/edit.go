@@ -285,6 +285,9 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	case e.Count > 0 && in.Links >= maxLinks:
 		return nil, abi.EMLINK
 	}
+	if err := in.awaitRecords(t, in.Links+uint32(e.Count), in.xattrs.size()); err != nil {
+		return nil, err
+	}
 	in.Ctime = t.Node.ChangeTime()
 	if e.Lost != (Location{}) {
 		in.noteTrail(t.Node, e.Lost, Location{})

@@ -35,6 +35,8 @@ type handle struct {
 	opened opened
 	// mountUsers count it, if it has a Mount (mount_use.go).
 	mountUsers *mountUsers
+	// opener is its job, if that had no table (mount_adopt.go).
+	opener node.Name
 }
 
 // pathOnly is what O_PATH opens, unless that is a regular file.

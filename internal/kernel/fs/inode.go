@@ -109,6 +109,8 @@ type inode struct {
 	streamed  uint32 // the bytes of its stretches so far
 	writeHint uint8
 	linkable  bool // though it has no link, since it has never had a name
+	// recordsCount says that its names and extended attributes count against its volume's quota.
+	recordsCount bool
 }
 
 // inode finds a file that is homed here. ESTALE says that it has ceased to exist since it was named.
@@ -167,7 +169,7 @@ func (s *state) makeInode(t *node.Task, dir Ref, mode uint32, owner cred.Owner) 
 		in.storable = v.Kind == Shared || v.Kind == Job
 	}
 	if v.isNamed() {
-		in.volume = v.Number
+		in.volume, in.recordsCount = v.Number, !v.isTmpfs()
 		in.charge(t.Node, quotaWeight(0))
 	}
 	if in.setOwner(v.stored(owner)); v.Kind == Live {

@@ -30,7 +30,7 @@ const inotifyHeaderSize = 16
 
 // inotify is an instance of it.
 type inotify struct {
-	caps.Inert
+	caps.Notifier
 	AnonymousInode
 	name    node.Name
 	watches map[Ref]*inotifyWatch
@@ -81,13 +81,12 @@ func (in *inotify) remove(n *node.Node, file Ref) {
 	in.put(n, number, event{Mask: abi.IN_IGNORED})
 }
 
-// endWatches is for a file system that is no longer mounted or used anywhere.
-func endWatches(n *node.Node, v Volume) {
-	if watchPart.Of(n).volumes[v.key()] != 0 {
-		for _, id := range n.Everyone() {
-			n.Post(id, volumeUnmounted{v.key()})
-		}
+// endWatches is for a file system that is no longer mounted or used anywhere. It returns nil or ErrWait.
+func endWatches(t *node.Task, round *node.Round, v Volume) error {
+	if round.Len() == 0 && watchPart.Of(t.Node).volumes[v.key()] == 0 {
+		return nil
 	}
+	return round.AskAll(t, t.Node.Everyone(), volumeUnmounted{v.key()})
 }
 
 type volumeUnmounted struct{ Volume Volume }

@@ -194,7 +194,11 @@ func (m *MountCall) planMove(t *node.Task, on *station) (mountEdit, error) {
 	from, err := m.walkSource(t)
 	if err != nil {
 		return nil, err
-	} else if !from.isMountRoot() || m.targetOf(from).Mount == 0 || !from.table.isWithin(from.mount, from.table.Root) {
+	} else if !from.isMountRoot() || from.IsDir != on.IsDir {
+		return nil, abi.EINVAL
+	} else if err := m.requireInTree(t, theTarget); err != nil {
+		return nil, err
+	} else if m.targetOf(from).Mount == 0 || !from.table.isWithin(from.mount, from.table.Root) {
 		return nil, abi.EINVAL
 	} else if err := m.requireName(t, theSource, *from); err != nil {
 		return nil, err

@@ -110,7 +110,7 @@ type moveMount struct {
 
 func (e moveMount) apply(tb *mountTable) (none mountsInUse, _ error) {
 	m, err := tb.attached(e.Mount)
-	if err != nil || m.Pinned || m.ID == tb.Root || m.Root.IsDir != e.On.IsDir {
+	if err != nil || m.Pinned || m.ID == tb.Root {
 		return none, abi.EINVAL
 	}
 	moved := *m
@@ -140,7 +140,7 @@ func (e remount) apply(tb *mountTable) (forbidden mountsInUse, _ error) {
 		return forbidden, err
 	}
 	for _, other := range tb.Mounts {
-		shares := e.OfSystem && other.System.First == m.System.First && other.Root.Volume == m.Root.Volume
+		shares := e.OfSystem && other.sharesSystem(m)
 		if e.ReadOnly && (shares || other == m) && other.inForce()&abi.MS_RDONLY == 0 {
 			forbidden.Written = append(forbidden.Written, other.ID)
 		}
@@ -150,6 +150,16 @@ func (e remount) apply(tb *mountTable) (forbidden mountsInUse, _ error) {
 	}
 	m.Flags = e.Flags
 	return forbidden, nil
+}
+
+func (m *mount) sharesSystem(o *mount) bool {
+	return m.System.First == o.System.First && m.Root.Volume == o.Root.Volume
+}
+
+// reachesGiven reports whether it changes a mount that the job was given.
+func (e remount) reachesGiven(tb *mountTable) bool {
+	m := tb.find(e.Mount)
+	return m.Given || e.OfSystem && slices.ContainsFunc(tb.Mounts, func(other *mount) bool { return other.Given && other.sharesSystem(m) })
 }
 
 func (e remount) permit(m *mount) error {

@@ -21,8 +21,8 @@ func init() {
 
 // A mountHome is the Private part of such a namespace.
 type mountHome struct {
-	holds     fileHolds
-	announced bool
+	holds              fileHolds
+	announced, adopted bool
 }
 
 // A fileHold keeps a file alive. That of the top of a tmpfs keeps all that is in it.
@@ -39,8 +39,8 @@ func (holds *fileHolds) add(file Ref, ticket caps.Ticket) {
 	}
 }
 
-// keepFor gives up all but one for each file that some mounts need.
-func (holds *fileHolds) keepFor(n *node.Node, mounts []*mount) {
+// keepFor takes out all but one for each file that some mounts need.
+func (holds *fileHolds) keepFor(mounts []*mount) (others fileHolds) {
 	needed := map[Ref]bool{}
 	for _, m := range mounts {
 		if needed[m.Root.Ref], needed[m.Point.Ref] = true, true; m.Root.Volume.isNamed() {
@@ -50,13 +50,18 @@ func (holds *fileHolds) keepFor(n *node.Node, mounts []*mount) {
 	*holds = slices.DeleteFunc(*holds, func(h fileHold) bool {
 		spare := !needed[h.File]
 		if delete(needed, h.File); spare {
-			h.Ticket.Drop(n)
+			others = append(others, h)
 		}
 		return spare
 	})
+	return others
 }
 
-func (holds *fileHolds) drop(n *node.Node) { holds.keepFor(n, nil) }
+func (holds *fileHolds) drop(n *node.Node) {
+	for _, h := range holds.keepFor(nil) {
+		h.Ticket.Drop(n)
+	}
+}
 
 // changeMounts has an edit applied, and uses up the Holds.
 type changeMounts struct {
@@ -67,10 +72,16 @@ type changeMounts struct {
 	Holds fileHolds
 
 	announcing, census node.Round
+	adoption           adoption
+	// freeing is what an unmount has let go of. Its caller waits, so that those who watch a tmpfs have heard of its end.
+	freeing *caps.Closing
 }
 
 func (r *changeMounts) Serve(t *node.Task) (any, error) {
 	n := t.Node
+	if r.freeing != nil {
+		return nil, r.freeing.Wait(t)
+	}
 	if tb := r.Given; tb != nil && part.Of(n).jobs[uint32(tb.Job.Serial)] != nil {
 		tb = tb.draft()
 		tb.Private, r.Given = false, nil
@@ -82,7 +93,13 @@ func (r *changeMounts) Serve(t *node.Task) (any, error) {
 			record.Unlock(t)
 		}
 	}
-	if err != node.ErrWait {
+	if _, unmounts := r.Edit.(unmount); unmounts && err == nil {
+		r.freeing = new(caps.Closing)
+		for _, h := range r.Holds.keepFor(nil) {
+			r.freeing.Add(n, h.Ticket)
+		}
+		return r.Serve(t)
+	} else if err != node.ErrWait {
 		r.Holds.drop(n)
 	}
 	return nil, err
@@ -104,6 +121,12 @@ func (r *changeMounts) change(t *node.Task, record *namespace.Record) error {
 		}
 		home.announced = true
 	}
+	if e, ok := r.Edit.(remount); ok && home.announced && !home.adopted && e.reachesGiven(old) {
+		if err := r.adoption.step(t, record); err != nil {
+			return err
+		}
+		home.adopted = true
+	}
 	if err := record.Recall(t); err != nil {
 		return err
 	}
@@ -117,8 +140,8 @@ func (r *changeMounts) change(t *node.Task, record *namespace.Record) error {
 		next.Changes++
 		part.Of(n).mountWatchers.WakeAll()
 	}
-	record.Value, home.holds, r.Holds = next, append(home.holds, r.Holds...), nil
-	if home.holds.keepFor(n, next.Mounts); len(next.Mounts) == 0 {
+	record.Value, home.holds = next, append(home.holds, r.Holds...)
+	if r.Holds = home.holds.keepFor(next.Mounts); len(next.Mounts) == 0 {
 		home.end(n, record)
 	}
 	return nil

@@ -62,7 +62,8 @@ func (r *Resettling) Unshare(t *node.Task, c *Context, by *cred.Credentials) (na
 		}
 	}
 	tb := copied.Table.copyFor(namespace.NewID(n, cred.MountKind), !by.Namespace(cred.MountKind).Owner.Is(by.Users()))
-	copied.Holds.keepFor(n, tb.Mounts)
+	spare := copied.Holds.keepFor(tb.Mounts)
+	spare.drop(n)
 	record := &namespace.Record{
 		Namespace: cred.Namespace{ID: tb.ID, Owner: by.Users()}, Job: tb.Job, Value: tb,
 		Private: &mountHome{holds: copied.Holds}, End: &changeMounts{Namespace: tb.ID, Edit: endMounts{}},

@@ -224,6 +224,8 @@ type mountWalk struct {
 	// up is where a ".." leads, while ascent makes sure that it is still in its mount.
 	up     *Ref
 	ascent ascent
+	// beneath is the answer of isBeneath.
+	beneath *bool
 }
 
 // land has the walk go on from a file that it has not reached by a name, once its mount is known.
@@ -340,6 +342,13 @@ func (p *Path) mayChangeFound() bool {
 
 // sharesMount reports whether a link or a rename may lead to the directory of another path, from this one's or from what it found.
 func (p *Path) sharesMount(to *Path, fromFound bool) bool {
+	from := p.dir
+	if fromFound {
+		from = p.found.Ref
+	}
+	if from.isInShm() != to.dir.isInShm() { // whether a file may leave memory is settled where it is made
+		return false
+	}
 	var stations []*station
 	if p.mounts != nil && fromFound {
 		stations = append(stations, &p.mounts.found)
@@ -352,8 +361,8 @@ func (p *Path) sharesMount(to *Path, fromFound bool) bool {
 	if len(stations) == 2 && stations[0].sameMount(stations[1]) {
 		return true
 	}
-	// /tmp and its like are one file system to a job with no table, and stay so.
-	return !slices.ContainsFunc(stations, func(s *station) bool { return !s.mount.Given })
+	// /tmp and its like are one file system to a job with no table, and stay so until a remount tells them apart.
+	return !slices.ContainsFunc(stations, func(s *station) bool { return !s.mount.Given || s.mount.inForce() != stations[0].mount.inForce() })
 }
 
 // isMountPoint reports whether a guest has mounted something on the last name, in this namespace. It looks among the
@@ -371,6 +380,22 @@ func (p *Path) isMountPoint(t *node.Task, directories, others bool) (bool, error
 		}
 	}
 	return false, nil
+}
+
+// isBeneath reports whether the directory that a walk by a table has reached is a certain one, or lies under it. It may return ErrWait.
+func (p *Path) isBeneath(t *node.Task, dir Node) (bool, error) {
+	m := p.mounts
+	if m == nil || dir.Type != abi.S_IFDIR {
+		return false, nil
+	}
+	if m.beneath == nil {
+		reached, err := m.ascent.to(t, m.dir.table, p.dir, dir.Ref)
+		if err != nil {
+			return false, err
+		}
+		m.beneath = new(reached == dir.Ref)
+	}
+	return *m.beneath, nil
 }
 
 // foundMount names the mount of what was found.

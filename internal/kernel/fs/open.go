@@ -220,6 +220,8 @@ func (p *Path) newRegular() *regular { return &regular{handle: handle{opened: p.
 func (p *Path) ticket(n *node.Node, file caps.File, flags uint32) caps.Ticket {
 	if p.mounts != nil {
 		file.(treeFile).base().useMount(n, false, writes(flags) && p.found.Type == abi.S_IFREG)
+	} else if file, ok := file.(treeFile); ok {
+		file.base().opener = p.caller.Job.Name()
 	}
 	return caps.NewRoot(n, file, flags, p.knownPath(n))
 }

@@ -25,7 +25,7 @@ type luggage struct {
 // and would be lost with the inode's old name.
 func (f *regular) Pack(n *node.Node) caps.Luggage {
 	s, r := part.Of(n), f.opened.Ref
-	if f.mountUsers != nil {
+	if f.mountUsers != nil || f.awaitsAdoption(s) {
 		return nil
 	}
 	if !r.Volume.writable() || r.inBase() && f.access == onlyReads {

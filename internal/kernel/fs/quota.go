@@ -15,7 +15,8 @@ import (
 // Invariant: a kernel's files grow only within its credit, and credit is given only within the quota.
 //
 // A file counts with its length, holes and all, so that no store through a mapping need be refused. If fallocate has reserved
-// pages beyond its end, it counts as if it were that long.
+// pages beyond its end, it counts as if it were that long. Its further names and its extended attributes count too, but as on Linux
+// not against the size of a tmpfs.
 
 func init() {
 	codec.Register(askCredit{}, (*lendCredit)(nil), creditGrant{}, recallCredit{}, creditInUse{}, closeAccount{})
@@ -38,10 +39,33 @@ func quotaWeight(size int64) int64 {
 
 // weight is what the file counts for. Only applyWithinQuota changes that.
 func (in *inode) weight() int64 {
-	if in.object == nil {
-		return quotaWeight(in.Size)
+	size := in.Size
+	if in.object != nil {
+		size = max(size, in.object.Reach())
 	}
-	return quotaWeight(max(in.Size, in.object.Reach()))
+	return quotaWeight(size) + in.recordsWeight(in.Links, in.xattrs.size())
+}
+
+// recordsWeight is what the file would count for beside its length, with so many names and bytes of extended attributes.
+func (in *inode) recordsWeight(links uint32, xattrBytes int) (weight int64) {
+	if !in.recordsCount {
+		return 0
+	}
+	if links > 1 && in.directory == nil {
+		weight = int64(links-1) * abi.BlockSize
+	}
+	if xattrBytes > 0 {
+		weight += quotaWeight(int64(xattrBytes))
+	}
+	return weight
+}
+
+// awaitRecords is awaitCredit for an edit that leaves the file with so many.
+func (in *inode) awaitRecords(t *node.Task, links uint32, xattrBytes int) error {
+	if !in.recordsCount {
+		return nil
+	}
+	return awaitCredit(t, in.volume, in.recordsWeight(links, xattrBytes)-in.recordsWeight(in.Links, in.xattrs.size()))
 }
 
 // awaitCredit returns nil if a named volume's files may take so many more bytes here, or ErrWait, or ENOSPC.

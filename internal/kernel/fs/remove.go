@@ -116,7 +116,7 @@ func (p *Path) refuseUnlink(t *node.Task, isDir bool) error {
 // dropLinkHere is dropLink if that takes no turn and no message, as for a file that this kernel has just made.
 func (s *state) dropLinkHere(t *node.Task, file node.Name, at Location) bool {
 	in := s.alone(file)
-	if in == nil {
+	if in == nil || in.recordsWeight(in.Links, 0) > 0 {
 		return false
 	}
 	_, _ = addLinks{Count: -1, Lost: at}.apply(t, in) // as in dropLink, the name has gone whatever the file says

@@ -139,6 +139,18 @@ func (p *Path) renameMountPoint(t *node.Task, to *Path, flags uint32) error {
 		return abi.ENOTDIR
 	case p.dir == to.dir && p.name == to.name:
 		return nil
+	}
+	intoItself, err := to.isBeneath(t, moved)
+	if err != nil {
+		return err
+	}
+	switch ontoAncestor, err := p.isBeneath(t, old); {
+	case err != nil:
+		return err
+	case intoItself, ontoAncestor && exchange:
+		return abi.EINVAL
+	case ontoAncestor:
+		return abi.ENOTEMPTY
 	case old.Type == 0 || exchange:
 		return abi.EBUSY
 	}

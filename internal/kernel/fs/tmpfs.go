@@ -42,11 +42,14 @@ func (r makeTmpfs) Serve(t *node.Task) (any, error) {
 
 type tmpfsKeeper struct {
 	caps.Inert
-	of *namedVolume
+	of       *namedVolume
+	watchers node.Round
 }
 
 func (k *tmpfsKeeper) Close(t *node.Task, _ *caps.Call) error {
-	endWatches(t.Node, k.of.volume)
+	if err := endWatches(t, &k.watchers, k.of.volume); err != nil {
+		return err
+	}
 	k.of.discard(t.Node)
 	return nil
 }

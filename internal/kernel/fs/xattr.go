@@ -37,6 +37,13 @@ type xattrs struct {
 	bytes int // reserved for them, which those of the base are not until they change
 }
 
+func (x *xattrs) size() int {
+	if x == nil {
+		return 0
+	}
+	return x.bytes
+}
+
 func (x Xattr) cost() int { return len(x.Name) + len(x.Value) + xattrOverhead }
 
 // checkXattr refuses the names of no namespace that a writable volume has. Those of ACLs are among them.
@@ -108,6 +115,9 @@ func (e SetXattr) apply(t *node.Task, in *inode) (any, error) {
 		next.bytes += x.cost()
 	}
 	if next.bytes > old && next.bytes <= mostXattrBytes {
+		if err := in.awaitRecords(t, in.Links, next.bytes); err != nil {
+			return nil, err
+		}
 		if err := vm.Of(t.Node).AwaitKeep(t, uint64(next.bytes-old)); err != nil {
 			return nil, err
 		}

@@ -50,7 +50,7 @@ const (
 
 // Overhead is about what the table takes of the host's memory.
 func (k *Table) Overhead() uint64 {
-	return uint64(len(k.threads)+len(k.zombies))*threadOverhead + k.commandBytes + k.filterBytes
+	return uint64(len(k.threads)+len(k.zombies)+k.tracees)*threadOverhead + k.commandBytes + k.filterBytes
 }
 
 // holdCommand and dropCommand count the commands of the processes that are homed here, each once. A command may take
@@ -97,7 +97,7 @@ func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
 		case p.Dying() && job != node.Name{}:
 		case !seen[p.Space]:
 			seen[p.Space] = true
-			bytes := p.Space.Proportional() + p.Space.SharedWeight(files) + costs.Of(p.Files)
+			bytes := p.Space.Proportional() + p.Space.SharedWeight(files) + costs.Of(p.Files) + uint64(p.tracees.count())*threadOverhead
 			if costs != nil && p.atHome() && p.attributes.Command != nil && p.attributes.Command.holders == 1 {
 				bytes += p.attributes.Command.cost()
 			}
@@ -153,10 +153,14 @@ func (h *Holdings) Victim() (_ Victim, found bool) {
 
 // Condemn kills a process for want of memory.
 func (p *Process) Condemn() {
+	p.noteCondemned()
+	p.Terminate(abi.StatusKilled(abi.SIGKILL))
+}
+
+func (p *Process) noteCondemned() {
 	p.Condemned, p.table.freeingUntil = true, p.table.node.Now()+freeingTime
 	p.table.oomKills++
 	p.Account.culledUntil = p.table.node.Now() + cullTime
-	p.Terminate(abi.StatusKilled(abi.SIGKILL))
 }
 
 // culled reports that a fork would only take the place of what has just been killed.

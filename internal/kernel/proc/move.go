@@ -67,6 +67,7 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p.visited.Add(k.node.ID)
 	delete(k.processes, p.PID)
 	k.dropCommand(p.attributes.Command)
+	k.tracees -= p.tracees.count()
 	p.peak = p.peakMemory()
 	homeState := p.homeState
 	homeState.timers = slices.Clone(p.timers)
@@ -86,6 +87,7 @@ func (parcel *Parcel) Unpack(n *node.Node) *Thread {
 		}
 		p := k.newProcess(parcel.PID, w.Job, w.Attributes)
 		p.Space, p.Files, p.groupState, p.homeState = w.Space.Unpack(n), caps.ImportTable(n, w.Files), w.GroupState, w.HomeState
+		k.tracees += p.tracees.count()
 		p.setTimers(p.timers)
 		p.setQuota(w.Quota)
 		k.forgetTrail(traveller{ID: p.PID})

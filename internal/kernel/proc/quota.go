@@ -19,7 +19,7 @@ import (
 // So it cannot pass that by more than a step on each kernel, or what one call takes, nor end before it has been judged.
 
 func init() {
-	codec.Register(admitThread{}, discharge{}, (*usageReport)(nil), (*reporting)(nil), (*inspection)(nil), askHoldings{}, Holdings{}, condemn{})
+	codec.Register(admitThread{}, discharge{}, (*usageReport)(nil), (*reporting)(nil), (*inspection)(nil), askHoldings{}, Holdings{}, (*condemn)(nil))
 }
 
 // A Quota bounds a whole job, on all kernels together. Zero is no bound.
@@ -53,8 +53,10 @@ type ledger struct {
 	// grown counts the reports of growth. The job has been found within its quota after the first cleared of them.
 	grown, cleared uint64
 	judged, urged  node.Queue
-	refused        bool
-	breaches       []string
+	// condemning says that a kill is under way. No thread leaves the ledger meanwhile, so the job cannot end before that is in breaches.
+	condemning bool
+	refused    bool
+	breaches   []string
 	// measured is the sum without the reports' margins. Beyond allowed, the job is parked: see queued.go.
 	measured, allowed uint64
 	parked            node.Set
@@ -210,10 +212,31 @@ type inspection struct {
 	covers uint64
 	// dropping says that the last count was too high. Before a kill, this one has the job's kernels drop their copies of its pages.
 	dropping bool
+	victim   Victim
+	kill     node.Ask
+}
+
+// condemn sees the victim's kill through. It returns nil or ErrWait.
+func (r *inspection) condemn(t *node.Task) error {
+	l := r.ledger
+	err := r.kill.Do(t, r.victim.Kernel, &condemn{PID: r.victim.PID})
+	if l.condemning = err == node.ErrWait; l.condemning {
+		return err
+	}
+	if err == nil && len(l.breaches) < mostBreaches {
+		l.breaches = append(l.breaches, fmt.Sprintf("the job went over its --memory of %d MiB, so process %d was killed, which held %d MiB",
+			l.quota.Memory>>20, r.victim.PID, r.victim.Bytes>>20))
+	}
+	r.kill = node.Ask{}
+	l.judged.WakeAll()
+	return nil
 }
 
 func (r *inspection) Serve(t *node.Task) (any, error) {
 	n, l := t.Node, r.ledger
+	if l.condemning && r.condemn(t) != nil {
+		return nil, node.ErrWait
+	}
 	if r.round.Len() == 0 && (l.bound <= l.quota.Memory || l.threads == 0) {
 		l.inspecting = false
 		l.judged.WakeAll()
@@ -245,11 +268,9 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 	if r.dropping = over && !r.dropping; r.dropping {
 		r.next = n.Now()
 	} else if over {
-		if len(l.breaches) < mostBreaches {
-			l.breaches = append(l.breaches, fmt.Sprintf("the job went over its --memory of %d MiB, so process %d was killed, which held %d MiB",
-				l.quota.Memory>>20, victim.PID, victim.Bytes>>20))
+		if r.victim = victim; r.condemn(t) != nil {
+			return nil, node.ErrWait
 		}
-		n.Tell(victim.Kernel, condemn{victim.PID})
 	} else if found && all.Jobs[0].Bytes > l.bound-l.bound/4 {
 		r.next = n.Now() + inspectionGap/10 // little is shared, so it is really close to its quota
 	}
@@ -271,12 +292,25 @@ func (r askHoldings) Serve(t *node.Task) (any, error) {
 	return k.Holdings(r.Job, nil), nil
 }
 
-type condemn struct{ PID PID }
+// condemn is served where the process holds the most, and then at its home. It fails with ESRCH if that has left, or is ending anyway.
+type condemn struct {
+	PID   PID
+	Noted bool
+}
 
-func (c condemn) Deliver(n *node.Node, _ node.ID) {
-	if p := Of(n).processes[c.PID]; p != nil {
-		p.Condemn()
+func (c *condemn) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[c.PID]
+	if p == nil || p.Dying() {
+		return nil, abi.ESRCH
 	}
+	if !c.Noted {
+		p.noteCondemned()
+	}
+	if c.Noted = true; !p.atHome() {
+		return nil, t.Forward(p.Home)
+	}
+	p.terminate(abi.StatusKilled(abi.SIGKILL))
+	return nil, nil
 }
 
 // enrolThread returns nil if the process's job may have one more thread, or EAGAIN, or ErrWait.
@@ -314,6 +348,9 @@ type discharge struct{ Job node.Name }
 
 func (r discharge) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
+	if l := k.ledgers[r.Job]; l.condemning {
+		return nil, l.judged.Wait(t)
+	}
 	k.ledgers[r.Job].threads--
 	if k.ledgers[r.Job].threads == 0 {
 		delete(k.ledgers, r.Job)

@@ -71,6 +71,8 @@ type Table struct {
 	commandBytes uint64
 	// filterBytes is the same for the seccomp filters of the threads that are here, as if none were shared.
 	filterBytes uint64
+	// tracees counts the records that the tracers here have. Each outlives its thread, as a zombie would, until it is waited for.
+	tracees int
 
 	// The rest is about the pids that this kernel made.
 

@@ -33,6 +33,13 @@ type tracee struct {
 	news    Waited
 }
 
+func (all *tracees) count() int {
+	if all == nil {
+		return 0
+	}
+	return len(all.byID)
+}
+
 func (p *Process) tracee(tid PID) *tracee {
 	if p.tracees == nil {
 		return nil
@@ -44,11 +51,19 @@ func (p *Process) addTracee(tid PID) {
 	if p.tracees == nil {
 		p.tracees = &tracees{byID: map[PID]*tracee{}}
 	}
-	p.tracees.byID[tid], p.tracees.reports = new(tracee), remove(p.tracees.reports, tid)
+	if p.tracee(tid) == nil {
+		p.table.tracees++
+	} else {
+		p.tracees.reports = remove(p.tracees.reports, tid)
+	}
+	p.tracees.byID[tid] = new(tracee)
 }
 
 func (p *Process) dropTracee(tid PID) {
 	if all := p.tracees; all != nil {
+		if all.byID[tid] != nil {
+			p.table.tracees--
+		}
 		delete(all.byID, tid)
 		if all.reports = remove(all.reports, tid); len(all.byID) == 0 {
 			p.tracees = nil
@@ -257,7 +272,7 @@ func (r *threadEnded) endTracing(t *node.Task, p *Process) error {
 	for _, tid := range p.traceeIDs() {
 		r.tracees.Ask(t, t.Node.ID, releaseTracee{p.PID, tid})
 	}
-	p.tracees = nil
+	p.table.tracees, p.tracees = p.table.tracees-p.tracees.count(), nil
 	if err := r.tracees.Wait(); err != nil || p.firstTracer == 0 {
 		return err
 	}

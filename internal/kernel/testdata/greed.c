@@ -1,5 +1,6 @@
 /* greed WHAT N: takes memory, processes or processors, for the tests of the limits on them. Sizes are in MiB. */
 #include "../../../guest/base.h"
+#include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/statfs.h>
@@ -482,12 +483,30 @@ static void grow_afterwards(long mib) {
     CHECK((wait_status(sleeper) | status) == SIGKILL);
 }
 
+static void *end_at_once(void *unused) { return unused; }
+
+/* A tracer waits for no end of a thread. Each is kept for it, so it is killed before there are so many thousands. */
+static void tracees(long thousands) {
+    DIES(CHILD(1, ({
+        pid_t maker = CHILD(1, OK(ptrace(PTRACE_TRACEME, 0, 0, 0)); raise(SIGSTOP); for (;;) join_thread(start_thread(end_at_once, 0)));
+        wait_status(maker);
+        OK(ptrace(PTRACE_SETOPTIONS, maker, 0, PTRACE_O_TRACECLONE | PTRACE_O_EXITKILL));
+        for (long made = 0, thread; made < thousands * 1000; made++) {
+            OK(ptrace(PTRACE_CONT, maker, 0, 0));
+            wait_status(maker);
+            OK(ptrace(PTRACE_GETEVENTMSG, maker, 0, &thread));
+            wait_status(thread);
+            OK(ptrace(PTRACE_CONT, thread, 0, 0));
+        }
+    })), SIGKILL);
+}
+
 int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
-        W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse),
+        W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse), W(tracees),
         W(move_in), W(steady), W(newcomers), W(grow_meanwhile), W(draw_in), W(draw_back), W(sent_in), W(move_to_copies), W(grow_on_less), W(grow_afterwards),
     };
     find_cpus();

@@ -31,9 +31,21 @@ func (h cuts) count() uint64 {
 	return h[len(h)-1].Number
 }
 
-func (h cuts) with(pages uint64) cuts {
-	next := cut{h.count() + 1, pages}
-	return append(slices.DeleteFunc(h, func(c cut) bool { return c.Pages >= pages }), next)
+// cutCost is about what a cut takes of the host's memory, with its copies in checkpoints.
+const cutCost = 64
+
+// noteCut adds to the history, at the home. A cut that goes no deeper than the last matters only to a mapping that has been
+// trimmed to that. So the history of a file that no mapping copies has one cut.
+func (o *Object) noteCut(pages uint64) {
+	next, kept := cut{o.cuts.count() + 1, pages}, len(o.cuts)
+	if kept > 0 && !o.cutsSeen {
+		next.Pages = min(pages, o.cuts[kept-1].Pages)
+	}
+	for kept > 0 && o.cuts[kept-1].Pages >= next.Pages {
+		kept--
+	}
+	o.memory.cuts += kept + 1 - len(o.cuts)
+	o.cuts, o.cutsSeen, o.copiers = append(o.cuts[:kept], next), false, nil
 }
 
 // survivors is how many pages have outlived all cuts after the first seen, of which there must be some.
@@ -61,6 +73,7 @@ func (s *Space) checkCuts(t *node.Task, m *Mapping) error {
 		return t.Fetch(id.home, fetchCuts{id})
 	}
 	a := s.arenaAt(m.Start)
+	o.cutsSeen = true
 	return t.Fetch(a.home(), trim{a.pages.id, m.Start, id, m.trimmed, cut{o.cuts.count(), o.cuts.survivors(m.trimmed)}})
 }
 
@@ -75,6 +88,7 @@ func (r fetchCuts) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	o.copiers.Add(t.From)
+	o.cutsSeen = true
 	return cutsGrant{r.File, o.cuts}, nil
 }
 
@@ -118,3 +132,6 @@ func (r trim) Serve(t *node.Task) (any, error) {
 	a.pages.line.Unlock(t)
 	return nil, nil
 }
+
+// CutOverhead is about what the histories take of the host's memory.
+func (m *Memory) CutOverhead() uint64 { return uint64(m.cuts) * cutCost }

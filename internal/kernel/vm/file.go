@@ -257,7 +257,7 @@ func (o *Object) Truncate(t *node.Task, size int64, others node.Set, also node.R
 	}
 	o.drop(doomed)
 	o.unstore(doomed)
-	o.cuts, o.copiers = o.cuts.with(doomed.First), nil
+	o.noteCut(doomed.First)
 	o.flush(everything)
 	o.size, o.basePages = size, min(o.basePages, last)
 	return nil
@@ -324,6 +324,7 @@ func (o *Object) free() {
 	o.line.Abandon()
 	o.SetBindings(nil)
 	o.memory.forgetFile(o.id)
+	o.memory.cuts -= len(o.cuts)
 	o.former.AddAll(o.copiers)
 	for _, id := range o.former {
 		o.memory.node.Post(id, &recallRange{Object: o.id, Spans: [2]span{everything}, Pages: discardPages, Cuts: true})

@@ -62,8 +62,9 @@ type Object struct {
 	unfenced node.Queue
 	// former are the kernels that have given up single pages. They still have a record of the object.
 	former node.Set
-	// copiers are the kernels that have a grant of cuts.
-	copiers node.Set
+	// copiers are the kernels that have a grant of cuts. cutsSeen says that a mapping may have been trimmed to the last of those.
+	copiers  node.Set
+	cutsSeen bool
 	// storers are the other kernels on which a file may not be protected.
 	storers node.Set
 	// A file's size, and the immutable content that shows through its empty pages below basePages.
