@@ -30,7 +30,7 @@ A tmpfs is a named volume with no name, which gave it a size and a way to be fre
   A call now counts as a use of the mount in which it ends, by the current table. `spec/mounts` was written after that, not before, and finds the old rule in a dozen steps.
 - **That a second devpts needed only another device.** glibc's `tst-ttyname` makes names collide, so each now numbers its own terminals from 0.
 - **That a mount point could be known by its name.** One that was given as `.` has none, and could be removed. Random calls beside Linux found that, and none of the written cases had.
-  At first 175 of 300 sequences of 250 calls differed. Now 2 of 3,000 do, by another error of a `rename` that is wrong in two ways. The last that succeeded wrongly bound a removed directory. The sequences no longer unmount their own root, and take some errors of `rename` and of a move as alike.
+  At first 175 of 300 sequences of 250 calls differed. Then 2 of 3,000 did, but only since the sequences had stopped unmounting their own root, and took some errors as alike. [ak10](bugs/ak10-mounts-give-other-errors.md) made them strict again.
 
 ## Costs
 Nanoseconds a call, on 8 kernels, as the range over three runs of the best of twelve rounds.

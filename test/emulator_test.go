@@ -74,6 +74,8 @@ var emulatorScripts = map[string]string{
 	"descriptors": `printf 'a\nb\n' >in; exec 3<in 4>out 5>&4 6>&1 7>/dev/null; read -u 3
 		for i in 1 2; do $Q $P/static read 3 print 4 four print 5 five print 6 six print 7 seven print 3 no; echo $i >&4; done; cat out`,
 	"signals": `exec 2>/dev/null; mkfifo up; $Q $P/static spin >up & read <up; kill -WINCH $!; kill -ALRM $!; wait $!; echo $?`,
+	"inherited signals": `env --block-signal=USR1,PIPE,ALRM --ignore-signal=HUP,TSTP,TTOU \
+		$Q $P/static $(printf 'signal %d ' 1 10 12 13 14 20 21 22) raise 10 exit 3; echo $?`,
 	"streams": `echo in | $Q $P/static read 0 print 2 error 2>err; $Q $P/static read 0 <err`,
 }
 

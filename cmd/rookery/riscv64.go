@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -122,12 +121,26 @@ func (q *qemuFlags) emulated() (_ *message.Emulated, err error) {
 		}
 		e.Limits[resource] = abi.Rlimit(limit)
 	}
-	for _, sig := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT} { // Go keeps no record of the others
-		if signal.Ignored(sig) {
+	// Go's runtime has by now put handlers on the other signals, and unblocked those that it needs. It tells of neither.
+	for _, sig := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGCONT, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU} {
+		if swapAction(sig, nil)[0] == abi.SIG_IGN {
 			e.Ignored = append(e.Ignored, abi.Signal(sig))
 		}
 	}
-	return e, nil
+	var blocked unix.Sigset_t
+	err = unix.PthreadSigmask(unix.SIG_BLOCK, nil, &blocked)
+	e.Blocked = abi.SigSet(blocked.Val[0])
+	return e, err
+}
+
+// A hostAction is the host's struct sigaction, which begins with the handler.
+type hostAction [4]uint64
+
+// swapAction returns a signal's action, and sets it to next unless that is nil.
+func swapAction(sig syscall.Signal, next *hostAction) (old hostAction) {
+	const sigsetSize = 8
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(sig), uintptr(unsafe.Pointer(next)), uintptr(unsafe.Pointer(&old)), sigsetSize, 0, 0)
+	return old
 }
 
 // otherSignals are those that the emulator passes on, beside what every client does.
@@ -148,11 +161,9 @@ func (s fatalSignal) Error() string { return syscall.Signal(s).String() }
 // raise has this process die of it too, with no core of its own. It returns only in the first process of a container, which cannot.
 // Package signal cannot give a signal its default action back.
 func (s fatalSignal) raise() error {
-	const sigsetSize = 8
-	var byDefault [4]uint64 // a struct sigaction
 	runtime.LockOSThread()
 	_ = unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
-	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(s), uintptr(unsafe.Pointer(&byDefault)), 0, sigsetSize, 0, 0)
+	swapAction(syscall.Signal(s), new(hostAction))
 	_ = unix.PthreadSigmask(unix.SIG_SETMASK, new(unix.Sigset_t), nil)
 	_ = unix.Tgkill(os.Getpid(), unix.Gettid(), syscall.Signal(s))
 	return exitStatus(128 + int(s))

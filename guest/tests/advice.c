@@ -353,6 +353,7 @@ CASE(locked_pages_are_resident) {
     OK(mlock2(p, 8 * PAGE, MLOCK_ONFAULT));
     CHECK_EQ(resident_pages(p, 8), 0);
     OK(mlock(p + 1, 7 * PAGE));
+    OK(munlock(p, 8 * PAGE));
     CHECK_EQ(resident_pages(p, 8), 8);
     OK(mprotect(p, PAGE, PROT_NONE));
     CHECK_ERR(mlock(p, PAGE), ENOMEM);

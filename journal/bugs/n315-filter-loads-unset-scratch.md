@@ -11,5 +11,3 @@
 **Test.** `filter_may_load_only_what_it_has_stored` in guest/tests/refusals.c, which failed at 0b1bbdee.
 
 **Cost.** None.
-
-**Still open.** By reading, a shift by an X of 32 or more gives 0, where Linux uses X's low five bits.

@@ -22,6 +22,13 @@ static void copy(int from) {
     for (int n; from >= 0 && (n = tell(read(from, buffer, sizeof buffer))) > 0;) fwrite(buffer, 1, n, stdout);
 }
 
+static void show_signal(int signal) {
+    sigset_t mask;
+    struct sigaction action;
+    sigprocmask(SIG_BLOCK, NULL, &mask), sigaction(signal, NULL, &action);
+    printf("%d: blocked %d, ignored %d\n", signal, sigismember(&mask, signal), action.sa_handler == SIG_IGN);
+}
+
 int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IONBF, 0);
     for (char **next = argv + 1, *word; (word = *next++);) {
@@ -48,6 +55,7 @@ int main(int argc, char **argv) {
         else if (IS("release")) uname(&names) ?: puts(names.release);
         else if (IS("system")) printf("%d\n", system(*next++));
         else if (IS("raise")) raise(atoi(*next++));
+        else if (IS("signal")) show_signal(atoi(*next++));
         else if (IS("exit")) exit(atoi(*next++));
         else if (IS("wait")) puts("waiting"), getchar();
         else if (IS("list"))

@@ -142,7 +142,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	l.program.Quota = proc.Quota{Memory: start.Memory, Threads: start.PIDs}
 	if e := start.Emulated; e != nil {
 		l.program.Env, l.program.Limits, l.program.Ignored = start.Env, e.Limits, e.Ignored
-		l.program.CPU = e.CPU.Complete()
+		l.program.CPU, l.program.Blocked = e.CPU.Complete(), e.Blocked
 	}
 	if start.Observe {
 		l.program.Observer, l.program.Profiled, l.program.Lockstep = j.starter, start.Profile, start.Lockstep

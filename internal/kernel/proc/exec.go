@@ -225,6 +225,7 @@ type Program struct {
 	// Limits replace those that a job begins with, as far as the chip allows, and Ignored are the signals that it begins by ignoring.
 	Limits  map[int]abi.Rlimit
 	Ignored []abi.Signal
+	Blocked abi.SigSet
 	// CPU is as in Settings.
 	CPU riscv.Extensions
 	// Files becomes the process's, if it starts.
@@ -294,7 +295,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	p.directories.cwd = cwd
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
-	first.Credentials, first.CPU = a.Credentials, program.CPU
+	first.Credentials, first.CPU, first.Mask = a.Credentials, program.CPU, program.Blocked&^unblockable
 	if program.Lockstep {
 		first.Stride = new(Stride)
 	}

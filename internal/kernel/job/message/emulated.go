@@ -20,8 +20,9 @@ type Emulated struct {
 	Release string
 	// Limits replace those that a job begins with, by resource.
 	Limits map[int]abi.Rlimit
-	// Ignored are the signals that the first process begins by ignoring.
+	// Ignored are the signals that the first process begins by ignoring, and Blocked is its first mask.
 	Ignored []abi.Signal
+	Blocked abi.SigSet
 	// Descriptors are those that it begins with, beside its streams.
 	Descriptors []Descriptor
 }
