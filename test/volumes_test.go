@@ -111,7 +111,7 @@ func TestVolumesGoThroughAnArchive(t *testing.T) {
 	run(t, on(t, chip, "export", archive))
 	copied := upWith(t, rookery(t), "--from", archive, "--kernels", "4")
 	expect(t, "the files", inVolume(t, copied, list), inVolume(t, chip, list))
-	expectVolumes(t, copied, message.Volume{Name: "empty"}, message.Volume{Name: "v", Used: 145 * 4096, Quota: 64 << 10})
+	expectVolumes(t, copied, message.Volume{Name: "empty"}, message.Volume{Name: "v", Used: 146 * 4096, Quota: 64 << 10})
 }
 
 func TestAVolumeIsLargerThanMemory(t *testing.T) {

@@ -11,3 +11,6 @@
 **Test.** `TestRandomMountsDoAsOnLinux`; `rename_finds_a_loop_before_a_mount_point` and `watchers_have_heard_when_umount_returns` in guest/tests/mounts.c, which failed before.
 
 **Cost.** Unmounting a watched tmpfs waits for every kernel.
+
+**Still open.** Seeds 39, 254, 735 and 973 of those 1,000 differ, each after a whole file system was made read-only. Linux refuses that while a removed file is in use, and applies it in every namespace.
+Both need a record of the file system that all namespaces share, and there is none. test/open/ak10-read-only-file-system shows them.
