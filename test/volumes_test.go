@@ -35,7 +35,7 @@ func TestAVolumeOutlivesItsJobs(t *testing.T) {
 	chip := up(t, 4)
 	inVolume(t, chip, "mkdir -p a/b c; echo one >a/b/f; taskset -c 3 ln a/b/f g; mv a c; ln -s g h", "--via", "0")
 	expect(t, "the files", inVolume(t, chip, "cat h c/a/b/f; cd c/a; pwd -P; cd ../../..; pwd -P", "--via", "1"), "one\none\n/v/c/a\n/\n")
-	expectVolumes(t, chip, message.Volume{Name: "v", Used: 5 * 4096})
+	expectVolumes(t, chip, message.Volume{Name: "v", Used: 6 * 4096})
 	begin(t, on(t, chip, "exec", "ls", "/v")).ends(2, "No such file")
 	begin(t, on(t, chip, "exec", "--volume", "v:/v", "ln", "/v/g", "/tmp/g")).ends(1, "cross-device")
 	for _, change := range []string{"echo >g", "echo >new", "rm g", "mkdir d", "chmod 0 g", "mv g i"} {
