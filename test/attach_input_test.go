@@ -67,6 +67,10 @@ func TestAttachLeavesTheOffsetOfALoopAlone(t *testing.T) {
 	script := "export ROOKERY_STATE=" + chip.State + " R=" + chip.Binary.Path + `; seq 4 >list; last=
 		while read x; do id=$($R exec --detach echo $x); [ -z "$last" ] || $R attach $last; last=$id; done <list; $R attach $last`
 	expect(t, "the items", onHost(t, t.TempDir(), script), counted(4))
+
+	script = "export ROOKERY_STATE=" + chip.State + " R=" + chip.Binary.Path + `; seq 4 >list; worker() { $R exec --detach sh -c 'read x; echo $x'; }
+		{ a=$(worker); b=$(worker); $R attach $a; read x; echo $x; $R attach $b; cat; } <list`
+	expect(t, "the lines that two jobs and their caller read", onHost(t, t.TempDir(), script), counted(4))
 }
 
 func TestBytesOfAFileThatNoReaderGotFailTheCommand(t *testing.T) {

@@ -11,4 +11,4 @@ The same mistake was in a copy into a job, which also read a growing file to its
 
 **Test.** `TestACopyOfAFileThatIsBeingReplacedIsOneVersion`, `TestCopiesAtTheEdges` and `TestACopyThatTheDiskRefusesReplacesNothing`. Each failed at 0b1bbdee.
 
-**Cost.** `cp` to the host waits for the disk, 128 files at a time.
+**Cost.** `cp` to the host waits for the disk, 64 files at a time.

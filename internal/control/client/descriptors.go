@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -96,16 +98,6 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 
 // write returns 0 if the job's limit lets it write nothing.
 func (d *descriptor) write(fd int, m message.DescriptorCall) (int, error) {
-	if d.appends && !m.Appends { // the job has cleared the flag, which on Linux it does for all who share the description
-		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
-		if err == nil {
-			_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags&^unix.O_APPEND)
-		}
-		if err != nil {
-			return 0, err
-		}
-		d.appends = false
-	}
 	position, err := unix.Seek(fd, 0, io.SeekCurrent)
 	flags := 0
 	if m.Appends {
@@ -116,5 +108,20 @@ func (d *descriptor) write(fd int, m message.DescriptorCall) (int, error) {
 	if err != nil || position >= m.Size {
 		return 0, err
 	}
-	return unix.Pwritev2(fd, [][]byte{m.Bytes[:min(int64(len(m.Bytes)), m.Size-position)]}, atOffset, flags)
+	data := m.Bytes[:min(int64(len(m.Bytes)), m.Size-position)]
+	if d.appends && !m.Appends {
+		return writeWithoutAppending(fd, data, position)
+	}
+	return unix.Pwritev2(fd, [][]byte{data}, atOffset, flags)
+}
+
+// writeWithoutAppending is for a job that has cleared O_APPEND. The host's flag stays, since nobody would hear that the job had set it again.
+func writeWithoutAppending(fd int, data []byte, position int64) (int, error) {
+	file, err := os.OpenFile("/proc/self/fd/"+strconv.Itoa(fd), os.O_WRONLY, 0)
+	if err != nil {
+		return 0, err
+	}
+	count, err := file.WriteAt(data, position)
+	_, errSeek := unix.Seek(fd, int64(count), io.SeekCurrent)
+	return count, errors.Join(err, errSeek, file.Close())
 }

@@ -47,10 +47,11 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 		in := j.streams.stdin
 		j.lostLocks = j.lostLocks || j.leftLocks
 		j.owner, j.signals, in.earlier, in.received = peer, 0, in.earlier+in.received, 0
-		in.other = peer != j.starter && !request.Input.Continues(j.start.Input)
+		in.extents.begin(request.Input, j.start.Detached && peer == j.starter)
+		begunElsewhere := in.extents.present != nil && in.extents.present.Source.Offset != j.start.Input.Offset
+		in.other = peer != j.starter && (begunElsewhere || !request.Input.Continues(j.start.Input))
 		request.Input.Typed = request.Input.Typed && j.start.Terminal == nil
 		in.setSource(request.Input)
-		in.extents.begin(request.Input)
 	}
 	j.nonce, j.latest, j.leftLocks = request.Nonce, peer, false
 	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}

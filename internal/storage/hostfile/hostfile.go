@@ -75,7 +75,7 @@ func SameContents(one, other string) bool {
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // SyncedAtOnce is how many written files are worth keeping open, so that they share the wait for the disk.
-const SyncedAtOnce = 128
+const SyncedAtOnce = 64
 
 // SyncAndClose returns when some files are on the disk. It closes them all, whatever fails.
 //
