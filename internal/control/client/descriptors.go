@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -18,7 +20,8 @@ type descriptor struct {
 	mu sync.Mutex
 	// numbers are its own and those of its copies. There are none once it is closed.
 	numbers []int
-	appends bool // as the job's last write did
+	appends bool        // the description has O_APPEND
+	seen    unix.Stat_t // after the last call
 }
 
 func sharedDescriptors(all []message.Descriptor) map[int]*descriptor {
@@ -71,7 +74,7 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 	case message.WriteCall:
 		result.Count, err = d.write(fd, m)
 	case message.SeekCall:
-		_, err = unix.Seek(fd, m.Size, io.SeekStart)
+		result.Offset, err = unix.Seek(fd, m.Size, m.Whence)
 	case message.SyncCall:
 		err = unix.Fsync(fd)
 	case message.LockCall:
@@ -83,35 +86,42 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 		d.numbers = nil
 		return err
 	}
-	if err == nil {
+	if err == nil && m.Kind != message.SeekCall {
 		result.Offset, err = unix.Seek(fd, 0, io.SeekCurrent)
+	}
+	if before := d.seen; err == nil {
+		err = unix.Fstat(fd, &d.seen)
+		result.Changed = d.seen.Size != before.Size || d.seen.Ctim != before.Ctim
 	}
 	return err
 }
 
 // write returns 0 if the job's limit lets it write nothing.
 func (d *descriptor) write(fd int, m message.DescriptorCall) (int, error) {
-	if m.Appends != d.appends { // the job has changed the flag, which on Linux it does for all who share the description
-		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
-		if flags &^= unix.O_APPEND; m.Appends {
-			flags |= unix.O_APPEND
-		}
-		if err == nil {
-			_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags)
-		}
-		if err != nil {
-			return 0, err
-		}
-		d.appends = m.Appends
-	}
 	position, err := unix.Seek(fd, 0, io.SeekCurrent)
+	flags := 0
 	if m.Appends {
 		var stat unix.Stat_t
 		err = unix.Fstat(fd, &stat)
-		position = stat.Size
+		position, flags = stat.Size, unix.RWF_APPEND
 	}
 	if err != nil || position >= m.Size {
 		return 0, err
 	}
-	return unix.Write(fd, m.Bytes[:min(int64(len(m.Bytes)), m.Size-position)])
+	data := m.Bytes[:min(int64(len(m.Bytes)), m.Size-position)]
+	if d.appends && !m.Appends {
+		return writeWithoutAppending(fd, data, position)
+	}
+	return unix.Pwritev2(fd, [][]byte{data}, atOffset, flags)
+}
+
+// writeWithoutAppending is for a job that has cleared O_APPEND. The host's flag stays, since nobody would hear that the job had set it again.
+func writeWithoutAppending(fd int, data []byte, position int64) (int, error) {
+	file, err := os.OpenFile("/proc/self/fd/"+strconv.Itoa(fd), os.O_WRONLY, 0)
+	if err != nil {
+		return 0, err
+	}
+	count, err := file.WriteAt(data, position)
+	_, errSeek := unix.Seek(fd, int64(count), io.SeekCurrent)
+	return count, errors.Join(err, errSeek, file.Close())
 }

@@ -121,6 +121,11 @@ type Endless interface {
 	Endless()
 }
 
+// Unmoved is a File that is not Sized, and of which any lseek gives 0 all the same, such as an eventfd.
+type Unmoved interface {
+	Unmoved()
+}
+
 // Distant is a Sized file whose bytes come from outside the chip, so that a Read may wait for ever.
 type Distant interface {
 	Distant()
@@ -128,8 +133,8 @@ type Distant interface {
 
 // HostShared is a Distant file whose root description shares its offset with programs on the host.
 type HostShared interface {
-	HostOffset(t *node.Task, c *Call) (int64, error)
-	SetHostOffset(t *node.Task, c *Call, offset int64) error
+	// SeekOnHost is one lseek there. Asking for the offset and then setting it would take back what others had done between.
+	SeekOnHost(t *node.Task, c *Call, offset int64, whence int) (int64, error)
 }
 
 // Directory is a File that refuses even a read of no bytes, with EISDIR.
@@ -265,3 +270,9 @@ func (Inert) Stat(*node.Task, *Call) (abi.Stat, error) { return abi.Stat{Mode: 0
 
 // Close does nothing.
 func (Inert) Close(*node.Task, *Call) error { return nil }
+
+// Notifier is Inert for the files that only tell of events, as an eventfd or an epoll does.
+type Notifier struct{ Inert }
+
+// Unmoved implements Unmoved.
+func (Notifier) Unmoved() {}
