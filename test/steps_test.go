@@ -92,6 +92,7 @@ var (
 		{"reliance", map[int]string{0: "home", 1: "relying holder", 2: "old shard", 3: "caller"}, 2, "fs.recallOwnership"},
 		{"stores", lenders, 2, "fs.unprotect"},
 		{"advance", lenders, 2, "caps.recallAdvance"},
+		{"lodging", map[int]string{0: "home", 1: "first keeper", 2: "second keeper"}, 2, "caps.leaving"},
 		{"watch", map[int]string{0: "watcher", 1: "maker", 2: "bystander"}, 2, "fs.tellWatcher"},
 		{"allowance", map[int]string{1: "borrower", theOther: "lender"}, 2, "kernel.loan"},
 		{"atomic", map[int]string{1: "asker", theOther: "home"}, 2, "vm.remoteAtomic"},
