@@ -261,3 +261,26 @@ func TestTheSlowerOfTwoHostsLeavesNoMark(t *testing.T) {
 		host.ends(0)
 	}
 }
+
+// While only two hosts run, the date is the slower one's.
+func TestOneSlowClockMakesNoLeapAcrossAReboot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	uptime := func() time.Duration {
+		return must(time.ParseDuration(strings.Fields(run(t, on(t, c.hosts[0], "exec", "cat", "/proc/uptime")))[0] + "s"))(t)
+	}
+	skew(t, c.hosts[2], -time.Hour)
+	c.stop(1)
+	c.running[0].awaitSaid("this host's clock is 1h0m0s ahead")
+	before := uptime()
+	c.stop(0)
+	c.stop(2)
+	for host, chip := range c.hosts {
+		onHost(t, chip.State, "rm monotonic-*") // which a new boot does not read
+		c.start(host)
+	}
+	run(t, on(t, c.hosts[0], "up"))
+	if passed := uptime() - before; passed > 30*time.Minute {
+		t.Errorf("the monotonic clock has moved by %v", passed)
+	}
+}

@@ -40,6 +40,8 @@ type Cut struct {
 	// Chosen is its greatest log, which is kept as far as End.
 	Chosen *Log
 	End    wire.Position
+	// Short is as a Refusal's.
+	Short int
 	// Takes says of each seat whether it is given that. Any other has no checkpoint from which it would follow.
 	Takes []bool
 }
@@ -69,7 +71,7 @@ func PlanRollback(kernels []Disks) ([]Cut, *Refusal) {
 	ends, short := dropOrphans(cuts)
 	for k, d := range kernels {
 		c := &cuts[k]
-		c.End = c.Chosen.at(ends[k])
+		c.End, c.Short = c.Chosen.at(ends[k]), short[k]
 		if stable := d.stable(); stable.After(c.End) && !failpoint.On(failpoint.RollBackStable) {
 			return nil, &Refusal{Kernel: k, End: c.End, Stable: stable, Short: short[k]}
 		}

@@ -2,6 +2,7 @@ package instance
 
 import (
 	"context"
+	"encoding/binary"
 	"sync/atomic"
 	"time"
 
@@ -46,7 +47,7 @@ func (n *network) readDate() (ahead, set int64, known bool) {
 	if max(set, -set) < leastSetting {
 		set = 0
 	}
-	if n.date.known {
+	if n.date.known && !n.dateDoubted { // or the monotonic time would leap by one host's error after a reboot
 		n.keepSetting(set)
 	}
 	return n.date.ahead, set, n.date.known
@@ -67,9 +68,14 @@ func uptime() int64 {
 
 // hearDate takes the exchange's word for how far the date is ahead of uptime. A delay between the two readings
 // errs on the early side.
-func (n *network) hearDate(aheadOfUptime int64) {
-	n.date.set(aheadOfUptime + uptime() - now())
-	n.readSteady(aheadOfUptime)
+func (n *network) hearDate(notice []byte) {
+	var told toldDate
+	if _, err := binary.Decode(notice, binary.LittleEndian, &told); err != nil {
+		return
+	}
+	n.date.set(told.AheadOfUptime + uptime() - now())
+	n.dateDoubted = told.Doubted
+	n.readSteady(told.AheadOfUptime)
 }
 
 // describeDate fills in what a status says of clocks.

@@ -50,7 +50,7 @@ func (n *network) fromFar(body []byte) {
 	from, frame := int(binary.LittleEndian.Uint16(body)), body[addressSize:]
 	switch f := &n.far; {
 	case from == everyone:
-		n.hearDate(int64(binary.LittleEndian.Uint64(frame)))
+		n.hearDate(frame)
 	case len(frame) > 0:
 		if f.known[from] = true; n.filter.passes(from, n.cfg.ID) {
 			n.handler.fromInstance(from, frame)

@@ -41,7 +41,9 @@ type clocks struct {
 	ahead  map[int]int64 // by host, for those that answer
 	silent []int         // the hosts that have ever failed to
 	date   date          // ahead of uptime
-	told   time.Duration // how far ahead people were last told that this host's clock is
+	// doubted says that the date is one host's word against another's.
+	doubted bool
+	told    time.Duration // how far ahead people were last told that this host's clock is
 }
 
 // heard takes a reading of a host's clock that was made between two uptimes. An estimate that fits it stands,
@@ -56,7 +58,9 @@ func (c *clocks) heard(host int, reading, asked, answered int64) {
 	}
 	c.ahead[host] = max(least, min(estimate, most))
 	if len(c.ahead) > 1 {
-		c.date.set(slices.Sorted(maps.Values(c.ahead))[(len(c.ahead)-1)/2])
+		all := slices.Sorted(maps.Values(c.ahead))
+		c.date.set(all[(len(all)-1)/2])
+		c.doubted = len(all) == 2 && time.Duration(all[1]-all[0]) > ClockTolerance
 	}
 }
 
@@ -86,6 +90,12 @@ func (c *clocks) census() (tried, heard map[int]bool) {
 	return tried, heard
 }
 
+// A toldDate is what an exchange tells its instances.
+type toldDate struct {
+	AheadOfUptime int64
+	Doubted       bool
+}
+
 // dateNotice is notice, once the instances may have it.
 func (x *exchange) dateNotice() parcel {
 	notice := x.clocks.notice()
@@ -102,7 +112,8 @@ func (c *clocks) notice() parcel {
 	if !c.date.known {
 		return nil
 	}
-	return appendFrame(nil, binary.LittleEndian.AppendUint64(appendAddress(nil, everyone, everyone, replica.Urgent), uint64(c.date.ahead)))
+	frame, _ := binary.Append(appendAddress(nil, everyone, everyone, replica.Urgent), binary.LittleEndian, toldDate{c.date.ahead, c.doubted}) // it fails only for other types
+	return appendFrame(nil, frame)
 }
 
 // warn logs when this host's clock has gone wrong, and when it is right again.

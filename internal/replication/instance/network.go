@@ -62,6 +62,7 @@ type network struct {
 	steady date // the monotonic time
 	// keptSetting is how far the date has been set, as the state folder has it.
 	keptSetting int64
+	dateDoubted bool
 	filter      filter
 	advice      Advice
 	delayed     []delayedFrame

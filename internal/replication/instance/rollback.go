@@ -44,14 +44,15 @@ func RollBack(chip Chip, failingFor time.Duration, isWarm bool) error {
 	case boots.CallsForRollback(isWarm) || unread && !isWarm:
 		began := time.Now()
 		orphans, err := r.run()
-		if err == nil {
-			log.Printf("the chip had not stopped cleanly: its logs were rolled back by %d entries that no client had seen, in %v",
-				orphans, time.Since(began).Round(time.Millisecond))
+		if err != nil {
+			return err
 		}
-		return err
+		log.Printf("the chip had not stopped cleanly: its logs were rolled back by %d entries that no client had seen, in %v",
+			orphans, time.Since(began).Round(time.Millisecond))
 	case !boots.Any && !boots.IsDoubted:
 		r.dropRescues()
 	}
+	_ = os.RemoveAll(chip.stableDir()) // notes that stay are wrong only if the disks have been put back
 	return nil
 }
 
@@ -126,6 +127,9 @@ func (r *rollback) run() (orphans uint64, _ error) {
 		return 0, fmt.Errorf("%w: %w", ErrUnread, err)
 	}
 	plan, refusal := replica.PlanRollback(r.cfg.Layout, folders, rescued, rand.Uint64())
+	if refusal == nil {
+		refusal = plan.CheckStable(r.chip.readStable())
+	}
 	if refusal != nil {
 		return 0, errors.Join(refusal, err)
 	}

@@ -73,6 +73,9 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		SyncLogs: s.syncLogs, Rescue: s.rescue, Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
 	config.MaxLog, config.LogSpace = sizeLogs(cfg.Chip, room.Free())
+	notes := openStableNotes(cfg.Chip, cfg.ID)
+	defer notes.file.Close()
+	config.Stable = notes.write
 	s.node = replica.NewNode(config)
 	if config.Unborn && !s.failed {
 		if err := cfg.Chip.noteBirth(cfg.ID); err != nil {

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/replication/commit"
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/wal"
+	"rookery/internal/replication/wire"
 )
 
 // Times are nanoseconds on the host's clock.
@@ -78,6 +79,8 @@ type Config struct {
 	SyncLogs func(work func() error, done func(error))
 	// Rescue is for a Mode with flushes. It has a Rescuer do an order, and then calls done as Host.Background does.
 	Rescue func(o commit.RescueOrder, done func(*commit.RescueReport))
+	// Stable, if set, is told of each entry that a flush has covered, and keeps that apart from the disks: see Rollback.CheckStable.
+	Stable func(kernel int, p wire.Position)
 	// Observer, if set, is told all that kernels do here.
 	Observer   Observer
 	Breakpoint Breakpoint

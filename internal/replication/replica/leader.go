@@ -132,7 +132,9 @@ func (l *leader) step() {
 	if l.post.hurried || !l.gathers() {
 		l.halt(l.post.flush(&l.tracker, l.windows.manner()))
 	}
-	g.store.NoteStable(l.post.stable)
+	if g.store.NoteStable(l.post.stable) && l.n.cfg.Stable != nil {
+		l.n.cfg.Stable(g.kernel, l.post.stable)
+	}
 	proven := l.windows.begun(&l.progress) && !l.windows.unproven
 	l.refuge.step(&l.tracker, &l.saver, &l.progress, proven && l.halted == "")
 	if g.seat != 0 && l.halted == "" && !l.cramped {

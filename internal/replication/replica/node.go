@@ -139,6 +139,7 @@ func NewNode(cfg Config) (n *Node) {
 	n.gate = newGate(n)
 	n.detours = detours{n: n, byPeer: map[int]*inquiry{}}
 	defer n.catch()
+	wal.DropEnds(cfg.Disk)
 	if cfg.Layout.IsKeeper(cfg.ID) {
 		j := wal.ReadJournal(cfg.Disk, cfg.Chip, cfg.policy())
 		j.Start(segmentLogs*cfg.MaxLog, n.now)
@@ -151,6 +152,7 @@ func NewNode(cfg Config) (n *Node) {
 	} else if !cfg.First {
 		diskio.Must(cfg.Disk.Sync()) // or a reboot could bring back a log with the mark of a clean stop
 	}
+	wal.DropEnds(cfg.Disk) // of the files that have just been replaced
 	return n
 }
 
@@ -469,6 +471,7 @@ func (n *Node) Close() error {
 			n.commitJournal()
 			n.journal.Close()
 		}
+		wal.NameEnds(n.realDisk(), n.growingFiles())
 		n.groups = nil
 	}()
 	return cmp.Or(n.failure, unmarked)

@@ -168,8 +168,7 @@ func PlanRollback(l Layout, folders []*Folder, rescued []map[string]*wal.Store, 
 	}
 	cuts, refusal := commit.PlanRollback(disks)
 	if refusal != nil {
-		return nil, fmt.Errorf("kernel %d cannot be recovered, because more than one of its disks (those of instances %v) must be old or damaged: %w; %s",
-			refusal.Short, l.Seats(refusal.Short), refusal, refusalAdvice)
+		return nil, r.refuse(refusal)
 	}
 	for kernel, cut := range cuts {
 		p := &r.kernels[kernel]
@@ -177,6 +176,22 @@ func PlanRollback(l Layout, folders []*Folder, rescued []map[string]*wal.Store, 
 		p.lineage = wal.Merged(p.lineage, wal.Lineage{{Epoch: p.epoch, Round: name | 1, Start: cut.End.Index + 1}})
 	}
 	return r, nil
+}
+
+func (r *Rollback) refuse(refusal *commit.Refusal) error {
+	return fmt.Errorf("kernel %d cannot be recovered, because more than one of its disks (those of instances %v) must be old or damaged: %w; %s",
+		refusal.Short, r.layout.Seats(refusal.Short), refusal, refusalAdvice)
+}
+
+// CheckStable is given, by kernel, the last that Config.Stable was told. The logs say that too, but not if they are old copies. Orphans are the
+// only other trace of those, and the plan would remove it. With no orphans the disks agree, as those of a chip that is put back whole do.
+func (r *Rollback) CheckStable(stable []wire.Position) error {
+	for kernel, p := range r.kernels {
+		if stable[kernel].After(p.End) && r.Orphans() > 0 {
+			return r.refuse(&commit.Refusal{Kernel: kernel, End: p.End, Stable: stable[kernel], Short: p.Short})
+		}
+	}
+	return nil
 }
 
 // checkDisks refuses as a recovery would.

@@ -58,6 +58,7 @@ type Segment struct {
 	// row is that of its last record, or zero if it has none.
 	row   row
 	whole bool // as an earlier process left it
+	read  int  // how many of its bytes were whole records
 }
 
 // A row tells where the journal began when a record was written.
@@ -130,9 +131,9 @@ func ReadJournal(disk diskio.Disk, chip string, p Policy) *Journal {
 	for _, number := range numbers {
 		j.Segments = append(j.Segments, &Segment{number: number})
 	}
-	j.replayAll(j.Segments)
+	j.replayAll(j.Segments, names)
 	if count := j.leftOver(); count > 0 {
-		j.replayAll(j.Segments[count:])
+		j.replayAll(j.Segments[count:], names)
 		j.row.first = j.Segments[count].number
 	}
 	return j
@@ -150,12 +151,12 @@ func (j *Journal) Start(segmentSize, now int64) {
 func (j *Journal) syncs() bool { return j.policy.Mode.Durable() }
 
 // replayAll makes the files what some segments say.
-func (j *Journal) replayAll(segments []*Segment) {
+func (j *Journal) replayAll(segments []*Segment, names []string) {
 	j.files, j.Damaged, j.Unread = map[string]*journalFile{}, false, nil
 	// The start of a file that has been removed may be gone with its segment.
 	incomplete := map[string]bool{}
 	for i, s := range segments {
-		if s.whole = j.replay(s, incomplete); !s.whole || i > 0 && s.number != segments[i-1].number+1 {
+		if s.whole = j.replay(s, incomplete) && !isCutShort(s.Name(), s.read, names); !s.whole || i > 0 && s.number != segments[i-1].number+1 {
 			j.Damaged = true
 		}
 	}
@@ -227,7 +228,7 @@ func (j *Journal) replay(s *Segment, incomplete map[string]bool) bool {
 				incomplete[w.name] = true
 			}
 		}
-		data = rest
+		data, s.read = rest, len(file)-len(rest)
 	}
 	return true
 }

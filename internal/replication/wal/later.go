@@ -135,11 +135,12 @@ func (s *Store) Unsynced() int64 { return s.Log.File.unsynced() }
 func (j *Journal) Unsynced() int64 { return j.Last().File.unsynced() }
 
 // NoteStable records that a flush has covered an entry, so that no rollback gives it up in silence (R5). Nothing waits for the record.
-func (s *Store) NoteStable(p wire.Position) {
-	if s.Mode.Flushes() && p.After(s.Log.Stable) {
+func (s *Store) NoteStable(p wire.Position) (isNews bool) {
+	if isNews = s.Mode.Flushes() && p.After(s.Log.Stable); isNews {
 		s.Log.Stable = p
 		s.note(s.Log)
 	}
+	return isNews
 }
 
 // note appends a record that no sync is owed for.

@@ -81,6 +81,7 @@ type reading struct {
 	log *Log
 	Standing
 	reach  wire.Position // of its last label
+	whole  int           // bytes
 	spoilt bool          // there may be more in it than that
 }
 
@@ -155,6 +156,9 @@ func (s *Store) readLog(name string, names []string, verify bool) reading {
 		return reading{name: name, spoilt: true}
 	}
 	r := parseLog(data, s.Chip, s.Policy)
+	if r.log != nil && !r.spoilt && isCutShort(name, r.whole, names) {
+		r.Doubt, r.spoilt = DoubtCorrupt, true
+	}
 	if r.name = name; r.log == nil || r.log.Base.Chain == 0 || !verify {
 		return r
 	}
@@ -209,7 +213,7 @@ func parseLog(data []byte, chip string, p Policy) (got reading) {
 		if got.Doubt == DoubtZeroed && !b.bounded {
 			got.Doubt = DoubtCorrupt
 		}
-		offset, got.reach = next, b.reach
+		offset, got.whole, got.reach = next, next, b.reach
 	}
 	return got
 }

@@ -1,0 +1,81 @@
+package instance
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	coded "rookery/internal/replication/wire"
+	"rookery/internal/storage/hostfile"
+)
+
+// Each instance notes how far the kernels that it leads are stable, in a file of the state folder that is on none of their disks. So a
+// rollback can tell old copies of those from a loss of power. Nothing waits for a note to be synced, and any may be missing.
+//
+// Invariant: the notes are of the present run. They go whenever a chip is about to start with no instance running.
+
+// stableSlot is the room for each kernel's note.
+const stableSlot = 64
+
+type stableNote struct {
+	file uint32 // its identity
+	coded.Position
+}
+
+func (s *stableNote) Code(c *coded.Coder) {
+	coded.Number(c, &s.file)
+	s.Position.Code(c)
+}
+
+func (c Chip) stableDir() string { return filepath.Join(c.State, "stable") }
+
+func (c Chip) stableFile(id int) string { return filepath.Join(c.stableDir(), strconv.Itoa(id)) }
+
+// identityOf tells a file from its copies. Those count for nothing: in a backup of a chip that ran, they may be later than the disks.
+func identityOf(path string) uint32 {
+	var st unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &st) // it has no notes then
+	return coded.Checksum(0, fmt.Append(nil, st.Ino, st.Btime))
+}
+
+// stableNotes are those of one instance.
+type stableNotes struct {
+	file *os.File // nil if it cannot be made
+	note stableNote
+	buf  []byte
+}
+
+func openStableNotes(c Chip, id int) *stableNotes {
+	s := new(stableNotes)
+	if c.Mode().Flushes() {
+		_ = os.Mkdir(c.stableDir(), 0o700) // it is mostly there
+		s.file, _ = hostfile.OpenRegular(c.stableFile(id), os.O_WRONLY|os.O_CREATE)
+		s.note.file = identityOf(c.stableFile(id))
+	}
+	return s
+}
+
+// write is replica.Config's Stable.
+func (s *stableNotes) write(kernel int, p coded.Position) {
+	s.note.Position = p
+	s.buf = coded.AppendRecord(s.buf[:0], &s.note)
+	_, _ = s.file.WriteAt(s.buf, int64(kernel)*stableSlot)
+}
+
+// readStable returns the latest note of each kernel.
+func (c Chip) readStable() []coded.Position {
+	stable := make([]coded.Position, c.Kernels)
+	for id := range c.Size() {
+		notes, identity := hostfile.ReadUpTo(c.stableFile(id), c.Kernels*stableSlot), identityOf(c.stableFile(id))
+		for kernel := 0; kernel < c.Kernels && kernel*stableSlot < len(notes); kernel++ {
+			var note stableNote
+			if _, state := coded.ReadRecord(notes[kernel*stableSlot:], &note); state == coded.RecordWhole && note.file == identity && note.After(stable[kernel]) {
+				stable[kernel] = note.Position
+			}
+		}
+	}
+	return stable
+}

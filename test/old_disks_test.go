@@ -1,0 +1,70 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"rookery/internal/harness/rig"
+)
+
+// The third seat has missed the note, and the other two lose their ends while the chip is down.
+func TestLogsThatAreCutShortDoNotPassForOld(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		kernels, durability, behind string
+		cut                         []int
+	}{{"3", "power", "2", []int{0, 1}}, {"3", "crash", "2", []int{0, 1}}, {"8", "power", "9", []int{0, 8}}} {
+		t.Run(c.kernels+" "+c.durability, func(t *testing.T) {
+			t.Parallel()
+			d, old, whole := newDesk(t), []string{t.TempDir(), t.TempDir()}, t.TempDir()
+			d.found(c.kernels, c.durability)
+			d.write("early")
+			d.do("fault", "kill", c.behind)
+			d.copyDisks(c.cut, old)
+			d.write("confirmed")
+			d.do("down")
+			must(0, rig.CopyDisk(d.disk(0), whole))(t)
+			for i, id := range c.cut { // each file keeps what it had before the note
+				onHost(t, d.disk(id), `for f in k0.log.* journal.*; do
+					at=$(cmp -l $f `+old[i]+`/$f 2>/dev/null | awk 'NR == 1 {print $1 - 1}')
+					if test -e `+old[i]+`/$f; then truncate -s ${at:-$(stat -c %s `+old[i]+`/$f)} $f; elif test -e $f; then truncate -s 0 $f; fi
+				done`)
+			}
+			begin(t, on(t, d.Chip, "up")).ends(125, "cannot be recovered", "instance 0's is")
+			must(0, rig.CopyDisk(whole, d.disk(0)))(t)
+			d.do("up")
+			d.holds("confirmed")
+		})
+	}
+}
+
+// copyDisks copies those of some running instances.
+func (d *desk) copyDisks(ids []int, to []string) {
+	for i, id := range ids {
+		d.do("fault", "pause", fmt.Sprint(id))
+		must(0, rig.CopyDisk(d.disk(id), to[i]))(d.t)
+		d.do("fault", "resume", fmt.Sprint(id))
+	}
+}
+
+// Only kernel 0's log says that the note was confirmed. The others have had its messages, as they might before a loss of power.
+func TestARollbackDoesNotHideTwoOldDisks(t *testing.T) {
+	t.Parallel()
+	d, ids, old, whole := newDesk(t), []int{0, 8}, []string{t.TempDir(), t.TempDir()}, t.TempDir()
+	d.found("8", "power")
+	d.write("early")
+	d.do("fault", "kill", "9")
+	d.copyDisks(ids, old)
+	d.write("confirmed")
+	d.do("fault", "power")
+	must(0, rig.CopyDisk(d.disk(8), whole))(t)
+	for i, id := range ids {
+		must(0, rig.CopyDisk(old[i], d.disk(id)))(t)
+	}
+	for range 2 {
+		begin(t, on(t, d.Chip, "up")).ends(125, "kernel 0 cannot be recovered", "must be old")
+	}
+	must(0, rig.CopyDisk(whole, d.disk(8)))(t)
+	d.do("up")
+	d.holds("confirmed")
+}
