@@ -68,6 +68,14 @@ END
 	likeTheHost(t, chip, inFolder+`echo 1 >list; job 'while read x; do touch $x; [ $x -gt 9 ] || echo $((x + 1)); done' <list >>list; cat list`)
 }
 
+func TestInputFromAFileComesAfterTheHostsEarlierChanges(t *testing.T) {
+	t.Parallel()
+	likeTheHost(t, up(t, 3), `echo 100 >data; : >list
+		(until [ -e ready ]; do sleep 0.02; done; for i in $(seq 101 150); do echo $i 1<>data; echo $i; sleep 0.01; done) >>list &
+		${job:+$job --dir . --} perl -e 'open L, ">>list"; open D, "data"; open R, ">ready"; $old = 0;
+			until ($in == 150) { sysread STDIN, $in, 4 or next; sysseek D, 0, 0; sysread D, $data, 4; $old += $data < $in } print $old' <list; wait`)
+}
+
 func TestAVisitorFindsTheOutputOfItsJobByName(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()
@@ -77,6 +85,19 @@ func TestAVisitorFindsTheOutputOfItsJobByName(t *testing.T) {
 	seen := run(t, on(t, chip, "exec", "--in", "outer", "sh", "-c", `for i in 1 2 3 4 5; do echo $i >/tmp/ask; read x </tmp/done; tail -n1 log; done; echo end >/tmp/ask`))
 	expect(t, "the last lines", seen, counted(5))
 	outer.ends(0)
+}
+
+func TestAVisitorDoesNotWaitForAStoppedClient(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	s := writing(t, dir+"/log", os.O_TRUNC, on(t, chip, "exec", "--name", "outer", "--dir", dir, "sh", "-c",
+		"echo ready >&2; "+awaitGo+"; echo one; touch /tmp/past; "+awaitGo))
+	s.awaitSaid("ready")
+	must(0, s.cmd.Process.Signal(syscall.SIGSTOP))(t)
+	visit := "touch /tmp/go; until [ -e /tmp/past ]; do sleep 0.02; done; stat -c %n log; touch /tmp/go"
+	expect(t, "the visitor", run(t, on(t, chip, "exec", "--in", "outer", "--timeout", "1m", "sh", "-c", visit)), "log\n")
+	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
+	s.ends(0)
 }
 
 // A job that has only looked at the name, or has closed the file again, goes on while its client is stopped.
