@@ -29,10 +29,13 @@ func TestUpMendsRotBeneathTheCache(t *testing.T) {
 		}
 		return len(right) > 2*place
 	})
-	rotSectors(t, disk, diskImage, string(right[place:place+32]), "rot")
-	run(t, on(t, chip, "up"))
-	waitUntil(t, "the disk has the right bytes", func() bool { // one that no log names yet may still be on its way
+	isStored := func() bool {
 		stored, _ := exec.Command("dd", "if="+chunk, "iflag=direct", "bs=2M", "count=1").Output()
 		return string(stored) == string(right[:2*place])
-	})
+	}
+	for isStored() { // the journal may have the same bytes
+		rotSectors(t, disk, diskImage, string(right[place:place+32]), "rot")
+	}
+	run(t, on(t, chip, "up"))
+	waitUntil(t, "the disk has the right bytes", isStored) // one that no log names yet may still be on its way
 }
