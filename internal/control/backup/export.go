@@ -42,7 +42,7 @@ type Source interface {
 	// UnusedJobID is greater than the ids of all the jobs that a kernel has started, less the chip's JobBase.
 	UnusedJobID(ctx context.Context, kernel int) (message.JobID, error)
 	// ReadView gives a sink the view and the own files of a finished job, if it has any. The archive has the files of some volumes.
-	ReadView(ctx context.Context, id message.JobID, volumes []string, sink archive.Sink) error
+	ReadView(ctx context.Context, id message.JobID, volumes []string, sink archive.Sink) (Flaws, error)
 	// ReadJob gives a sink the output and the folders of a finished job, and leaves the job on the chip.
 	ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error)
 	// Backlogs lists the live folders that lack some of the chip's changes.
@@ -69,7 +69,7 @@ type Exporter struct {
 
 const pollEvery = 100 * time.Millisecond
 
-// Export waits until no job runs, and writes the archive. It returns the chip's files that changed while they were read.
+// Export waits until no job runs, and writes the archive. It returns the files that changed while they were read.
 func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, _ error) {
 	jobs, err := e.AwaitJobs(ctx)
 	if err == nil && e.Final {
@@ -104,13 +104,14 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 		}
 		volumes = now
 	}
-	if err := e.readJobs(ctx, jobs, usedNames(volumes), w); err != nil {
+	ofJobs, err := e.readJobs(ctx, jobs, usedNames(volumes), w)
+	if err != nil {
 		return nil, err
 	}
 	if err := e.readUnowned(ctx, behind, w.header.LastJobId-uint64(len(behind)), w); err != nil {
 		return nil, err
 	}
-	return changed, w.Close()
+	return append(changed, ofJobs...), w.Close()
 }
 
 // A lateWriter begins an archive with its first record.
@@ -151,14 +152,22 @@ func (e *Exporter) ReadFiles(ctx context.Context, jobs []message.Job, volumes []
 	return changed, err
 }
 
-func (e *Exporter) readJobs(ctx context.Context, jobs []message.Job, volumes []string, sink archive.Sink) error {
+// readJobs returns those of their own files that changed meanwhile, as `cp` would name them.
+func (e *Exporter) readJobs(ctx context.Context, jobs []message.Job, volumes []string, sink archive.Sink) (changed []string, _ error) {
 	for i, j := range jobs {
 		progress.Say("job %d of %d", i+1, len(jobs))
-		if err := e.readJob(ctx, j, volumes, sink); err != nil {
-			return fmt.Errorf("reading job %d: %w", j.ID, err)
+		flaws, err := e.readJob(ctx, j, volumes, sink)
+		if err != nil {
+			return nil, fmt.Errorf("reading job %d: %w", j.ID, err)
+		}
+		for _, note := range flaws.Notes {
+			e.Say(fmt.Sprintf("job %d: %s", j.ID, note))
+		}
+		for _, file := range flaws.Changed {
+			changed = append(changed, fmt.Sprintf("%d:%s", j.ID, file))
 		}
 	}
-	return nil
+	return changed, nil
 }
 
 // A countingSink counts the bytes of files.
@@ -174,24 +183,25 @@ func (s countingSink) Put(record proto.Message) error {
 	return s.Sink.Put(record)
 }
 
-func (e *Exporter) readJob(ctx context.Context, j message.Job, volumes []string, sink archive.Sink) error {
+func (e *Exporter) readJob(ctx context.Context, j message.Job, volumes []string, sink archive.Sink) (Flaws, error) {
 	listing := &archive.Job{Id: uint64(j.ID), Args: AsBytes(j.Args), Dir: []byte(j.Dir), Status: int32(*j.Status), Seconds: j.Seconds, OutputBytes: j.Output}
 	listing.Name, listing.Owner = j.Name, j.Owner
 	if err := sink.Put(listing); err != nil {
-		return err
+		return Flaws{}, err
 	}
-	if err := e.Source.ReadView(ctx, j.ID, volumes, sink); err != nil {
-		return err
+	flaws, err := e.Source.ReadView(ctx, j.ID, volumes, sink)
+	if err != nil {
+		return flaws, err
 	}
 	outcome, err := e.Source.ReadJob(ctx, j.ID, sink)
 	if err != nil {
-		return err
+		return flaws, err
 	}
 	if slices.Contains(e.ended, j.ID) {
 		e.Say(fmt.Sprintf("job %d was ended, with status %d", j.ID, *j.Status))
 		outcome.Notes = append(outcome.Notes, []byte("the job was ended by --end-jobs, when its chip was exported or upgraded"))
 	}
-	return sink.Put(outcome)
+	return flaws, sink.Put(outcome)
 }
 
 // AwaitJobs returns the chip's jobs once all have finished, and no client is collecting any.

@@ -85,6 +85,8 @@ type File struct {
 	file      *os.File
 	inventory archive.Inventory
 	sum       []byte
+	// withoutFiles are the jobs whose own files the import could not make.
+	withoutFiles []uint64
 }
 
 // Open checks an archive. One that comes through a pipe is kept in the temporary folder until Close.

@@ -45,7 +45,7 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 	if err != nil {
 		return err
 	}
-	e, got := Exporter{Source: ThisRelease(c)}, new(archive.Inventory)
+	e, got := Exporter{Source: ThisRelease(c), Say: f.Say}, new(archive.Inventory)
 	if _, err := e.ReadFiles(ctx, nil, used, got); err != nil {
 		return fmt.Errorf("checking the new chip: %w", err)
 	}
@@ -66,10 +66,10 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 	}
 	jobs, err := e.Source.Jobs(ctx)
 	if err == nil {
-		err = e.readJobs(ctx, slices.DeleteFunc(jobs, func(j message.Job) bool { return !IsImported(c, j.ID) }), used, got)
+		_, err = e.readJobs(ctx, slices.DeleteFunc(jobs, func(j message.Job) bool { return !IsImported(c, j.ID) }), used, got)
 	}
 	if err == nil {
-		err = f.inventory.Check(got)
+		err = f.inventory.Check(got, f.withoutFiles...)
 	}
 	if err != nil {
 		return fmt.Errorf("checking the new chip against the archive: %w", err)

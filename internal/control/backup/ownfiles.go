@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,54 +25,53 @@ import (
 // it had. On the new chip a job with the same image and volumes makes those again, and leaves them to the imported one.
 // The host's folders are no part of that: `attach` brings those up to date.
 
+//
+// Invariant: no job's own files fail an export or an import. Those that cannot be carried are named, and all else goes on.
+
+// Flaws are what is amiss with the own files that a sink has been given.
+type Flaws struct {
+	// Changed are those that changed while they were read.
+	Changed []string
+	// Notes tell of those that are left out, or are in another place.
+	Notes []string
+}
+
 // ReadView implements Source.
-func (s *thisRelease) ReadView(ctx context.Context, id message.JobID, volumes []string, sink archive.Sink) error {
+func (s *thisRelease) ReadView(ctx context.Context, id message.JobID, volumes []string, sink archive.Sink) (flaws Flaws, _ error) {
 	l, view, err := askView(ctx, s.chip, message.ReadView{Job: id, Files: true})
 	if err != nil {
-		return err
+		return flaws, err
 	}
 	defer l.Close()
 	if view.Absent {
-		return nil
+		return flaws, nil
 	}
-	if err := sink.Put(ArchivedView(view, volumes)); err != nil {
-		return err
-	}
-	r, top := JobRecorder{Sink: sink, disk: s.chip.Files().Disk()}, ""
-	hasJobFolder, hidden := IsCovered(view, "/job"), false
-	for {
-		m, err := l.receive(ctx)
-		switch m := m.(type) {
+	own, err := BeginView(sink, view, volumes)
+	r, top := JobRecorder{Sink: own, disk: s.chip.Files().Disk()}, ""
+	for err == nil {
+		var m any
+		switch m, err = l.receive(ctx); m := m.(type) {
 		case message.OwnTree:
 			top = m.Guest
 		case message.Change:
 			l.send(ctx, message.Credit{Stream: message.Files, Bytes: m.Cost()})
-			file := path.Join(top, m.Path)
-			if hidden = IsCovered(view, file); !hidden {
-				hasJobFolder = hasJobFolder || file == "/job"
-				err = r.putOwn(top, m)
-			}
+			err = r.putOwn(top, m)
 		case message.Data:
-			if l.send(ctx, message.Credit{Stream: message.Files, Bytes: m.Cost()}); !hidden {
-				err = r.Data(m.Offset, m.Bytes)
-			}
-		case message.Withdrawn:
-			err = ErrWithdrawn
+			l.send(ctx, message.Credit{Stream: message.Files, Bytes: m.Cost()})
+			err = r.Data(m.Offset, m.Bytes)
+		case message.Unsteady: // as is any that was Withdrawn
+			flaws.Changed = append(flaws.Changed, path.Join(top, m.Path))
 		case message.Done:
-			switch {
-			case m.Failure != "":
-				return errors.New(m.Failure)
-			case m.Partial:
-				return errors.New("some of its files have paths that are too long for an archive: first collect it with `rookery attach`")
-			case !hasJobFolder:
-				return sink.Put(&archive.Entry{Path: []byte("job"), Mode: abi.S_IFDIR | 0o755, Uid: view.UID, Gid: view.GID})
+			if flaws.Notes = own.Notes; m.Partial {
+				flaws.Notes = append(flaws.Notes, "the files whose paths are too long for an archive are left out")
 			}
-			return nil
-		}
-		if err != nil {
-			return err
+			if m.Failure != "" {
+				flaws.Changed, flaws.Notes = append(flaws.Changed, "/"), append(flaws.Notes, "some of its files are left out: "+m.Failure)
+			}
+			return flaws, own.Close()
 		}
 	}
+	return flaws, err
 }
 
 func askView(ctx context.Context, c *chip.Chip, request message.ReadView) (link, message.View, error) {
@@ -87,24 +87,11 @@ func askView(ctx context.Context, c *chip.Chip, request message.ReadView) (link,
 	return l, view, err
 }
 
-// IsCovered reports whether a clean path of a job's is in a named volume or a folder of the host's.
+// IsCovered reports whether a clean path of a job's is in a named volume, a folder of the host's, or a /var/tmp that it has moved.
 func IsCovered(view message.View, file string) bool {
-	return slices.ContainsFunc(view.Folders, func(top string) bool { return hostfile.Within(file, top) }) ||
+	return view.VarTmp != "" && hostfile.Within(file, view.VarTmp) ||
+		slices.ContainsFunc(view.Folders, func(top string) bool { return hostfile.Within(file, top) }) ||
 		slices.ContainsFunc(view.Volumes, func(m message.Mount) bool { return hostfile.Within(file, m.Guest) })
-}
-
-// ArchivedView leaves out all but some volumes, since one may have been removed after the job's end.
-func ArchivedView(view message.View, volumes []string) *archive.View {
-	v := &archive.View{User: []byte(view.User), OwnRoot: view.OwnRoot, Folders: AsBytes(view.Folders), SavesImage: view.SavesImage}
-	if view.Image != (image.Hash{}) {
-		v.ImageHash = view.Image[:]
-	}
-	for _, m := range view.Volumes {
-		if slices.Contains(volumes, m.Volume) {
-			v.Volumes = append(v.Volumes, &archive.VolumeMount{Name: m.Volume, GuestPath: []byte(m.Guest), ReadOnly: m.ReadOnly})
-		}
-	}
-	return v
 }
 
 // putOwn takes a change to the tree that a job has at top.
@@ -125,48 +112,96 @@ func (r *JobRecorder) putOwn(top string, c message.Change) error {
 	return r.putStored(c.Content, c.Size)
 }
 
-// importView makes the own files of the job that l has begun to import. It returns the first record after them.
-func (f *File) importView(ctx context.Context, c *chip.Chip, l link, id message.JobID, v *archive.View, r *archive.Reader) (next proto.Message, _ error) {
-	view := message.View{User: string(v.User), OwnRoot: v.OwnRoot, Folders: asStrings(v.Folders), SavesImage: v.SavesImage}
+// importView makes the own files of the job that l has begun to import, or else says that it has none. It returns the first record after them.
+func (f *File) importView(ctx context.Context, c *chip.Chip, l link, id message.JobID, v *archive.View, r *archive.Reader) (proto.Message, error) {
+	next, unread := r.Next()
+	copyFiles := func(put func(proto.Message) error) (err error) {
+		for ; err == nil && isOfFile(next); next, unread = r.Next() {
+			err = put(next)
+		}
+		return cmp.Or(unread, err)
+	}
+	err := f.makeView(ctx, c, l, id, v, copyFiles)
+	if err == nil || unread != nil || ctx.Err() != nil || errors.Is(err, abi.ENOSPC) || hostfile.IsFull(err) { // which are not the job's doing
+		return next, err
+	}
+	f.Say(fmt.Sprintf("job %d: its own files are left out, so `rookery cp` cannot get them: %v", id, err))
+	f.withoutFiles = append(f.withoutFiles, uint64(id))
+	err = copyFiles(func(proto.Message) error { return nil })
+	return next, err
+}
+
+// planMaker describes a job that has each mount where the imported one had it last, so that none is in the way of its files.
+func (f *File) planMaker(id message.JobID, v *archive.View) (message.View, client.Job) {
+	view := message.View{User: string(v.User), OwnRoot: v.OwnRoot, Folders: asStrings(v.Folders), VarTmp: string(v.VarTmp), SavesImage: v.SavesImage}
 	copy(view.Image[:], v.ImageHash)
-	job := client.Job{Image: view.Image, WritableRoot: v.OwnRoot}
-	for _, m := range v.Volumes {
-		if guest := string(m.GuestPath); f.hasMountPoint(view, guest) {
-			view.Volumes = append(view.Volumes, message.Mount{Guest: guest, ReadOnly: m.ReadOnly, Volume: m.Name})
-			job.Volumes = append(job.Volumes, client.VolumeMount{Name: m.Name, Guest: guest, ReadOnly: m.ReadOnly, Existing: true})
+	job := client.Job{Image: view.Image, WritableRoot: v.OwnRoot, Layout: new(client.Layout)}
+	clearWay := func(point string) {
+		for dir := path.Dir(point); len(dir) > 1; dir = path.Dir(dir) {
+			if f.inventory.HasOwnDir(uint64(id), dir) {
+				job.Layout.Dirs = append(job.Layout.Dirs, dir[1:])
+			}
+		}
+		if f.inventory.HasOwnDir(uint64(id), path.Dir(point)) {
+			job.Layout.Dirs = append(job.Layout.Dirs, point[1:])
 		}
 	}
+	if view.VarTmp != "" {
+		clearWay(view.VarTmp)
+		job.Layout.Var = path.Dir(view.VarTmp)[1:]
+	}
+	for _, m := range v.Volumes {
+		guest := string(m.GuestPath)
+		if !f.hasMountPoint(view, guest) {
+			f.Say(fmt.Sprintf("job %d: `rookery cp` does not find the volume %s at %s, but a new job can have that", id, m.Name, guest))
+			continue
+		}
+		clearWay(guest)
+		view.Volumes = append(view.Volumes, message.Mount{Guest: guest, ReadOnly: m.ReadOnly, Volume: m.Name})
+		job.Volumes = append(job.Volumes, client.VolumeMount{Name: m.Name, Guest: guest, ReadOnly: m.ReadOnly, Existing: true})
+	}
+	slices.Sort(job.Layout.Dirs)
+	return view, job
+}
+
+func (f *File) makeView(ctx context.Context, c *chip.Chip, l link, id message.JobID, v *archive.View, copyFiles func(put func(proto.Message) error) error) error {
+	view, job := f.planMaker(id, v)
 	user, err := view.User, error(nil)
 	if len(v.ImageHash) == 0 || c.Files().BringImage(ctx, view.Image) != nil {
-		if len(v.ImageHash) > 0 && !v.SavesImage && !slices.Equal(v.ImageHash, f.header.ImageHash) {
+		hadNone := len(v.ImageHash) == 0 || len(f.header.ImageName) == 0 && slices.Equal(v.ImageHash, f.header.ImageHash)
+		if !hadNone && !v.SavesImage {
 			f.Say(fmt.Sprintf("the store lacks the image of job %d, so `rookery cp` finds only the files that the job has made", id))
 		}
 		user = "" // whom only that image may know
 		if job.Image, err = bareImage(c); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	base := image.Empty()
-	if v.OwnRoot {
-		if base, err = c.Files().Disk().OpenTree(job.Image); err != nil {
-			return nil, err
-		}
-	}
-	err = withMaker(ctx, c, id, job, func(p *chipfiles.Proxy, maker message.JobID) (err error) {
-		w := chipfiles.NewViewWriter(p, c.Kernels(), base)
-		for next, err = r.Next(); isOfFile(next); next, err = r.Next() {
-			if err := w.Put(next); err != nil {
+	return withMaker(ctx, c, id, job, func(p *chipfiles.Proxy, maker message.JobID) (err error) {
+		base := image.Empty()
+		if v.OwnRoot {
+			if base, err = rootOf(ctx, c, maker); err != nil {
 				return err
 			}
 		}
-		if err := errors.Join(err, w.Close()); err != nil {
+		w := chipfiles.NewViewWriter(p, c.Kernels(), base)
+		if err := cmp.Or(copyFiles(w.Put), w.Close()); err != nil {
 			return err
 		}
 		l.send(ctx, message.KeepFiles{Of: maker, User: user, View: view})
 		_, err = expect[message.Imported](ctx, l)
 		return err
 	})
-	return next, err
+}
+
+// rootOf returns the tree that a job's root began as.
+func rootOf(ctx context.Context, c *chip.Chip, id message.JobID) (*image.Tree, error) {
+	l, view, err := askView(ctx, c, message.ReadView{Job: id})
+	if err != nil {
+		return nil, err
+	}
+	l.Close()
+	return c.Files().Disk().OpenTree(view.Root)
 }
 
 func isOfFile(record proto.Message) bool {
@@ -184,8 +219,10 @@ func (f *File) hasMountPoint(view message.View, guest string) bool {
 			return f.inventory.HasDir(archive.VolumesDir + m.Volume + strings.TrimPrefix(guest, m.Guest))
 		}
 	}
-	isShared := func(top string) bool { return hostfile.Within(guest, top) && (top != "/root" || !view.OwnRoot) }
-	return !IsCovered(view, guest) && (!slices.ContainsFunc(archive.Tops, isShared) || f.inventory.HasDir(guest))
+	isShared := func(top string) bool {
+		return hostfile.Within(guest, top) && (top != "/root" || !view.OwnRoot) && (top != "/var/tmp" || view.VarTmp == "")
+	}
+	return !IsCovered(view, guest) && !hostfile.Within(guest, carriedDir) && (!slices.ContainsFunc(archive.Tops, isShared) || f.inventory.HasDir(guest))
 }
 
 // CheckCopy fails if `cp` out of a path of a job that IsImported, or into one, would not do what it did on the job's own chip.

@@ -57,17 +57,28 @@ func ReplayName(job uint64, n int, f *archive.Folder, wholes bool) string {
 	return name
 }
 
+// ProgressHome is the kernel that keeps the progress of a replay.
+func ProgressHome(name string, kernels int) int { return int(xxh3.HashString(name) % uint64(kernels)) }
+
+// DecodeProgress returns nil for an empty record.
+func DecodeProgress(kept message.Progress) (*archive.Progress, error) {
+	if len(kept.Bytes) == 0 {
+		return nil, nil
+	}
+	p := new(archive.Progress)
+	return p, proto.Unmarshal(kept.Bytes, p)
+}
+
 // askProgress returns nil for a replay that has not begun on this chip. Unless it peeks, no other client gets it until the link is closed.
 func askProgress(ctx context.Context, c *chip.Chip, request message.GetProgress) (_ link, p *archive.Progress, _ error) {
-	l, err := dial(ctx, c, int(xxh3.HashString(request.Key)%uint64(c.Kernels())))
+	l, err := dial(ctx, c, ProgressHome(request.Key, c.Kernels()))
 	if err != nil {
 		return l, nil, err
 	}
 	l.send(ctx, request)
 	kept, err := expect[message.Progress](ctx, l)
-	if err == nil && len(kept.Bytes) > 0 {
-		p = new(archive.Progress)
-		err = proto.Unmarshal(kept.Bytes, p)
+	if err == nil {
+		p, err = DecodeProgress(kept)
 	}
 	if err != nil {
 		l.Close()

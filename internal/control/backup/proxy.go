@@ -20,6 +20,9 @@ import (
 
 const proxyName = "rookery-files"
 
+// ProxyPath is where the proxy finds its own program.
+const ProxyPath = carriedDir + "/" + proxyName
+
 func isProxy(j message.Job) bool { return len(j.Args) == 1 && filepath.Base(j.Args[0]) == proxyName }
 
 // withProxy runs the system call proxy, with some volumes, on a chip that has some jobs, for as long as use takes.

@@ -42,11 +42,10 @@ func (p *Proxy) listBelow(level []*file) ([]*file, error) {
 	return p.listWithin(level, func(*file) bool { return true })
 }
 
-// listWithin is listBelow for only the files that are wanted. It asks about each before it has its stat, and afterwards.
+// listWithin is listBelow for only the files that are wanted. It asks about each once it has its stat.
 func (p *Proxy) listWithin(level []*file, wanted func(*file) bool) (all []*file, err error) {
 	unwanted := func(f *file) bool { return !wanted(f) }
 	for len(level) > 0 && err == nil {
-		level = slices.DeleteFunc(level, unwanted)
 		for _, f := range level {
 			p.lstat(f.path, &f.stat)
 		}

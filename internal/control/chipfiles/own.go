@@ -12,25 +12,61 @@ import (
 	"rookery/internal/storage/image"
 )
 
-// ReadOwn gives a sink what differs between one of a job's own file systems, which is at top, and the tree that it began as: the entries
-// that follow an archive.View. It enters no other file system, and does not look at a path that isCovered.
-//
-// It is for a chip whose kernels cannot list that themselves.
-func (p *Proxy) ReadOwn(top string, base *image.Tree, isCovered func(string) bool, sink archive.Sink) error {
-	top = strings.TrimSuffix(top, "/")
-	first, there := &file{path: top + "/."}, map[string]bool{}
-	relative := func(file string) string { return path.Clean("/" + strings.TrimPrefix(file, top+"/"))[1:] }
-	files, err := p.listWithin([]*file{first}, func(f *file) bool {
-		there[relative(f.path)] = true
-		return f == first || !isCovered(path.Clean(f.path)) && (f.Mode == 0 || f.Device == first.Device)
+// A FileID tells a file from all others of a chip.
+type FileID struct{ Device, Inode uint64 }
+
+// Identify returns that of a file.
+func (p *Proxy) Identify(file string) (FileID, error) {
+	var st stat
+	p.lstat(file, &st)
+	err := p.flush()
+	return FileID{st.Device, st.Inode}, err
+}
+
+// An OwnTree is the listing of one of a job's own file systems. It is for a chip whose kernels cannot list that themselves.
+type OwnTree struct {
+	// Mounts has what is mounted in it, by where that is now.
+	Mounts map[string]FileID
+
+	top   string
+	first *file
+	files []*file
+}
+
+// ListOwn lists the one at top. It enters no other file system.
+func (p *Proxy) ListOwn(top string) (*OwnTree, error) {
+	p.inView, top = true, strings.TrimSuffix(top, "/")
+	tree := &OwnTree{Mounts: map[string]FileID{}, top: top, first: &file{path: top + "/."}}
+	var err error
+	tree.files, err = p.listWithin([]*file{tree.first}, func(f *file) bool {
+		if f.Device != tree.first.Device {
+			tree.Mounts[path.Clean(f.path)] = FileID{f.Device, f.Inode}
+		}
+		return f.Device == tree.first.Device
 	})
-	if err != nil {
-		return err
+	return tree, err
+}
+
+// ReadOwn gives a sink what differs between such a file system and the tree that it began as: the entries that follow an archive.View.
+func (p *Proxy) ReadOwn(tree *OwnTree, base *image.Tree, sink archive.Sink) error {
+	top, first, files, there := tree.top, tree.first, tree.files, map[string]bool{}
+	relative := func(file string) string { return path.Clean("/" + strings.TrimPrefix(file, top+"/"))[1:] }
+	for _, f := range files {
+		there[relative(f.path)] = true
+	}
+	for point := range tree.Mounts {
+		there[relative(point)] = true
 	}
 	var changed []*file
 	var gone []*archive.Entry
 	for _, f := range files {
 		node, existed := base.Find(relative(f.path))
+		if !slices.Contains([]uint32{abi.S_IFREG, abi.S_IFDIR, abi.S_IFLNK}, f.Mode&abi.S_IFMT) {
+			if existed {
+				gone = append(gone, &archive.Entry{Path: []byte(f.path)})
+			}
+			continue
+		}
 		existed = existed && base.Mode(node).Type() == image.Mode(f.Mode).Type()
 		if existed && f.is(abi.S_IFDIR) {
 			child, count := base.Children(node)
@@ -43,7 +79,7 @@ func (p *Proxy) ReadOwn(top string, base *image.Tree, isCovered func(string) boo
 		// A file of the tree has its place there for a number, and its mtime for a ctime until it is changed.
 		const firstInode = 2
 		isSame := existed && f.Inode == uint64(base.FirstName(node))+firstInode && nanoseconds(f.Ctime) == base.Mtime(node)
-		if (f == first || !isSame) && slices.Contains([]uint32{abi.S_IFREG, abi.S_IFDIR, abi.S_IFLNK}, f.Mode&abi.S_IFMT) {
+		if f == first || !isSame {
 			changed = append(changed, f)
 		}
 	}
@@ -51,7 +87,7 @@ func (p *Proxy) ReadOwn(top string, base *image.Tree, isCovered func(string) boo
 		return err
 	}
 	noteLinks(changed)
-	err = p.readFiles(changed, fromRoot{sink})
+	err := p.readFiles(changed, fromRoot{sink})
 	for i := 0; i < len(gone) && err == nil; i++ {
 		err = fromRoot{sink}.Put(gone[i])
 	}

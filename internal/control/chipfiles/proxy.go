@@ -67,6 +67,8 @@ type Proxy struct {
 	volumes []string
 	// mayNotOwn says that it may not be root, and so cannot keep the access times of what it reads.
 	mayNotOwn bool
+	// inView says that it works on a job's own files, where /root and its like are names as any other.
+	inView bool
 
 	data       []byte // that the queued calls point to
 	calls      []utilities.ProxyCall
@@ -219,7 +221,7 @@ func (p *Proxy) exchange() error {
 // enter queues a move to the directory of a file, and returns the file's name there. Its path may have any length.
 func (p *Proxy) enter(file string) (name string) {
 	dir, name := path.Split(file)
-	if archive.IsTop(file) { // which may be reached by a link of the image's
+	if archive.IsTop(file) && !p.inView { // which may be reached by a link of the image's
 		dir, name = file+"/", "."
 	}
 	if dir == p.cwd {

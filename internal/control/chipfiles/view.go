@@ -16,8 +16,9 @@ type ViewWriter struct {
 	base *image.Tree
 }
 
-// NewViewWriter takes the job's image, whose files the entries may replace or remove.
+// NewViewWriter takes the tree that the job's root began as, whose files the entries may replace or remove.
 func NewViewWriter(p *Proxy, kernels int, base *image.Tree) *ViewWriter {
+	p.inView = true
 	return &ViewWriter{&Writer{proxy: p, kernels: kernels, hasDir: map[string]bool{"/": true}}, base}
 }
 

@@ -48,6 +48,8 @@ type Job struct {
 	Volumes []VolumeMount
 	// Outputs are the files that CreateOutput has made. The job cannot replace them.
 	Outputs []string
+	// Layout is nil but for a job that makes the files of another again.
+	Layout *Layout
 	// WritableRoot gives the job a layer of its own over the image. So does SaveImage, which is the name to keep the
 	// result under if the job's status is 0.
 	WritableRoot bool

@@ -15,6 +15,14 @@ import (
 	"rookery/internal/storage/store"
 )
 
+// A Layout puts a job's mount points where an earlier job had moved its own. Its paths have no slash in front.
+type Layout struct {
+	// Dirs are directories, whatever the image has there. Each comes after those above it.
+	Dirs []string
+	// Var is the directory whose "tmp" is the chip's /var/tmp, unless it is empty.
+	Var string
+}
+
 // image is the job's.
 func (s *session) image() image.Hash { return cmp.Or(s.start.Image, s.job.Image, s.chip.Image) }
 
@@ -28,6 +36,9 @@ func (s *session) secureRoot(ctx context.Context, tree *image.Tree) error {
 	inputs := fmt.Appendf(nil, "%s %v %v %v %q", s.chip.Build, s.image(), s.start.WritableRoot, s.start.Carried != image.Hash{}, s.start.JobPath)
 	for _, m := range s.start.Mounts {
 		inputs = fmt.Appendf(inputs, " %q %v", m.Guest, m.Dir+m.Volume == "")
+	}
+	if l := s.job.Layout; l != nil {
+		inputs = fmt.Appendf(inputs, " %q", *l)
 	}
 	key := image.Sum(inputs)
 	if root, found := s.chip.SecuredRoot(key); found {
@@ -53,7 +64,13 @@ func (s *session) makeRoot(tree *image.Tree) (err error) {
 	}
 	// A link at /var or /root stays, or it would hide what the image has there, and be cut in a saved image.
 	s.start.Var = "var"
-	if to, ok := leadsTo(b, "var"); ok {
+	varDir, elsewhere := leadsTo(b, "var")
+	if l := s.job.Layout; l != nil {
+		if err = putDirectories(b, l.Dirs); l.Var != "" {
+			varDir, elsewhere = l.Var, true
+		}
+	}
+	if to := varDir; elsewhere {
 		b.MakeDirectories(to)
 		points = slices.DeleteFunc(points, func(point string) bool { return point == "var" || point == "var/tmp" })
 		if s.start.Var = ""; !isHidden(to) {
@@ -65,11 +82,7 @@ func (s *session) makeRoot(tree *image.Tree) (err error) {
 		b.MakeDirectories(to)
 		points = slices.DeleteFunc(points, func(point string) bool { return point == "root" })
 	}
-	for _, point := range points {
-		if e, _ := b.Get(point); e.Mode.Type() != image.Dir {
-			err = cmp.Or(err, b.Add(point, image.Entry{Mode: image.Dir | 0o755}))
-		}
-	}
+	err = cmp.Or(err, putDirectories(b, points))
 	if s.start.JobPath != "" {
 		err = cmp.Or(err, b.Add("job", image.Entry{Mode: image.Symlink | 0o777, Target: s.start.JobPath}))
 	}
@@ -78,6 +91,16 @@ func (s *session) makeRoot(tree *image.Tree) (err error) {
 	}
 	if err == nil {
 		s.start.Root, err = s.chip.JobFiles().PutTree(b)
+	}
+	return err
+}
+
+// putDirectories replaces whatever else is at some paths.
+func putDirectories(b *image.Builder, paths []string) (err error) {
+	for _, dir := range paths {
+		if e, _ := b.Get(dir); e.Mode.Type() != image.Dir {
+			err = cmp.Or(err, b.Add(dir, image.Entry{Mode: image.Dir | 0o755}))
+		}
 	}
 	return err
 }

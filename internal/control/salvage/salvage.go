@@ -130,12 +130,12 @@ func (r *Result) copyJobs(ctx context.Context, kernels []*node.Node, disk *store
 		return err
 	}
 	defer top.Close()
+	if err := r.copyImported(ctx, writer{remains: kernels, disk: disk, top: top}, into); err != nil {
+		return err
+	}
 	for _, n := range kernels {
 		if n == nil {
 			continue
-		}
-		if err := r.copyImported(ctx, n, writer{remains: kernels, disk: disk, top: top}, into); err != nil {
-			return err
 		}
 		for _, d := range job.Anchored(n) {
 			w := writer{Job: Job{Job: d.Job, Folder: filepath.Join(into, fmt.Sprint(d.ID))}, remains: kernels, disk: disk, seen: map[fs.Ref]bool{}}
@@ -150,25 +150,6 @@ func (r *Result) copyJobs(ctx context.Context, kernels []*node.Node, disk *store
 		}
 	}
 	return hostfile.SyncDir(into)
-}
-
-// copyImported writes each job that came from an archive as the kernel has it, which is as an archive, and its own /job below that.
-func (r *Result) copyImported(ctx context.Context, n *node.Node, like writer, into string) error {
-	for _, j := range job.Imported(n) {
-		w, name := like, fmt.Sprint(j.ID)
-		w.Job, w.seen, w.linked = Job{Job: j.Job, Folder: filepath.Join(into, name)}, map[fs.Ref]bool{}, map[fs.Ref]string{}
-		err := w.copy(ctx, place{w.top, name, "."}, fs.Node{Ref: j.Records, Type: abi.S_IFDIR})
-		if err == nil && j.Top != nil {
-			err = w.copy(ctx, place{w.top, name + "/job", "job"}, fs.Node{Ref: *j.Top, Type: abi.S_IFDIR})
-		}
-		if err != nil {
-			return err
-		}
-		r.Jobs = append(r.Jobs, w.Job)
-		r.Notes = append(r.Notes, fmt.Sprintf("job %d is from an earlier chip: make one with `rookery up --from %s`, and attach to it there",
-			j.ID, filepath.Join(w.Folder, message.RecordsName)))
-	}
-	return nil
 }
 
 type writer struct {

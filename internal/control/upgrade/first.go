@@ -216,7 +216,9 @@ func (*oldChip) Backlogs(context.Context) ([]foldermsg.Behind, error) { return n
 func (*oldChip) HasCarried(foldermsg.Folder) bool { return false }
 
 // ReadView implements backup.Source. The first release had no way into a finished job's files.
-func (*oldChip) ReadView(context.Context, message.JobID, []string, archive.Sink) error { return nil }
+func (*oldChip) ReadView(context.Context, message.JobID, []string, archive.Sink) (backup.Flaws, error) {
+	return backup.Flaws{}, nil
+}
 
 // ReadJob implements backup.Source.
 func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {

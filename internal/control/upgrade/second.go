@@ -34,7 +34,9 @@ const noOwner = 4_294_967_290
 type amender struct {
 	ctx     context.Context
 	copy    *oldChip
+	say     func(string)
 	to      archive.Sink
+	tops    map[string]chipfiles.FileID
 	used    []string // the volumes
 	jobs    []message.Job
 	inFiles bool
@@ -50,14 +52,9 @@ func (o *oldChip) exportSecond(ctx context.Context, path string, endJobs bool, s
 	if err := errors.Join(os.MkdirAll(o.bareImage, 0o755), o.run(ctx, &volumes, "volume list", "--json")); err != nil {
 		return err
 	}
-	if len(volumes) > 0 {
-		flags := []string{"--user", strconv.Itoa(noOwner)}
-		for _, v := range volumes {
-			flags = append(flags, "--volume", v.Name+":"+archive.VolumesDir+v.Name)
-		}
-		if err := o.withProxy(ctx, flags, (*chipfiles.Proxy).AwaitStart); err != nil {
-			return err
-		}
+	tops, err := o.visitVolumes(ctx, volumes)
+	if err != nil {
+		return err
 	}
 	given := path + ".old"
 	if err := o.runExport(ctx, given, endJobs, say); err != nil {
@@ -66,7 +63,27 @@ func (o *oldChip) exportSecond(ctx context.Context, path string, endJobs bool, s
 	defer os.Remove(given)
 	return hostfile.WriteWith(path, 0o600, func(f *os.File) error {
 		out := bufio.NewWriterSize(f, 1<<20)
-		return errors.Join(o.amend(ctx, given, out), out.Flush())
+		return errors.Join((&amender{ctx: ctx, copy: o, say: say, tops: tops, inFiles: true}).amend(given, out), out.Flush())
+	})
+}
+
+// visitVolumes gives the unused ones to noOwner. It returns the ids of their tops, and of /var/tmp, by their paths in an archive.
+func (o *oldChip) visitVolumes(ctx context.Context, volumes []message.Volume) (map[string]chipfiles.FileID, error) {
+	jobs, err := o.Jobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	flags, tops := []string{"--image", o.bareImage, "--user", strconv.Itoa(noOwner)}, map[string]chipfiles.FileID{"/var/tmp": {}}
+	for _, v := range volumes {
+		flags, tops[archive.VolumesDir+v.Name] = append(flags, "--volume", v.Name+":"+archive.VolumesDir+v.Name), chipfiles.FileID{}
+	}
+	return tops, o.withRoom(ctx, jobs, func() error {
+		return o.withProxy(ctx, flags, func(p *chipfiles.Proxy) (err error) {
+			for top := range tops {
+				tops[top], err = p.Identify(top) // which keeps the first failure
+			}
+			return err
+		})
 	})
 }
 
@@ -76,9 +93,8 @@ func (o *oldChip) withProxy(ctx context.Context, flags []string, use func(*chipf
 	})
 }
 
-func (o *oldChip) amend(ctx context.Context, given string, out io.Writer) error {
-	a := &amender{ctx: ctx, copy: o, inFiles: true}
-	tops := topsSink{}
+func (a *amender) amend(given string, out io.Writer) error {
+	ctx, o, tops := a.ctx, a.copy, topsSink{}
 	header, err := readArchive(given, tops)
 	if err == nil {
 		a.jobs, err = o.Jobs(ctx)
@@ -97,7 +113,11 @@ func (o *oldChip) amend(ctx context.Context, given string, out io.Writer) error 
 		return err
 	}
 	if a.to, a.hasFiles = w, !tops["/root"]; a.hasFiles { // all are read again, since a file there may have other names elsewhere
-		if _, err := (&backup.Exporter{Source: o}).ReadFiles(ctx, a.jobs, a.used, w); err != nil {
+		err := o.withRoom(ctx, a.jobs, func() error {
+			_, err := (&backup.Exporter{Source: o}).ReadFiles(ctx, a.jobs, a.used, w)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -147,7 +167,7 @@ func (a *amender) Put(record proto.Message) error {
 	err := a.to.Put(j)
 	id := message.JobID(j.Id)
 	if err == nil && !backup.IsImported(a.copy.chip, id) && slices.ContainsFunc(a.jobs, func(j message.Job) bool { return j.ID == id }) {
-		err = a.copy.readSecondView(a.ctx, id, j.Status == 0, a.used, a.to)
+		err = a.readView(id, j.Status == 0)
 	}
 	if err != nil {
 		return fmt.Errorf("reading the files of job %d: %w", id, err)

@@ -5,14 +5,18 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chipfiles"
 	"rookery/internal/control/upgrade/firstwire"
@@ -86,18 +90,65 @@ type (
 
 // askSecond sends one of a kernel's messages, and returns the first payload that comes back.
 func (o *oldChip) askSecond(ctx context.Context, kernel uint64, name string, m any) ([]byte, error) {
-	a, err := firstwire.Attach(ctx, o.chip.State, int(kernel%uint64(o.chip.Kernels())))
-	if err != nil {
-		return nil, err
+	a, answer, err := o.openSecond(ctx, kernel, name, m)
+	if err == nil {
+		a.Close()
 	}
-	defer a.Close()
-	a.Send(firstwire.Append(binary.LittleEndian.AppendUint32(nil, firstwire.Tag(name)), m))
-	return firstLink{a}.receiveWhole(ctx)
+	return answer, err
 }
 
-// readSecondView is backup.Source's ReadView.
-func (o *oldChip) readSecondView(ctx context.Context, id message.JobID, succeeded bool, volumes []string, sink archive.Sink) error {
-	answer, err := o.askSecond(ctx, uint64(id), firstMessages+"Attach", secondAttach{Job: uint64(id), InOrder: true, Peek: true})
+// openSecond is askSecond, and leaves the attachment open.
+func (o *oldChip) openSecond(ctx context.Context, kernel uint64, name string, m any) (*firstwire.Attachment, []byte, error) {
+	a, err := firstwire.Attach(ctx, o.chip.State, int(kernel%uint64(o.chip.Kernels())))
+	if err != nil {
+		return nil, nil, err
+	}
+	a.Send(firstwire.Append(binary.LittleEndian.AppendUint32(nil, firstwire.Tag(name)), m))
+	answer, err := firstLink{a}.receiveWhole(ctx)
+	if err != nil {
+		a.Close()
+	}
+	return a, answer, err
+}
+
+func peekAt(id message.JobID) secondAttach {
+	return secondAttach{Job: uint64(id), InOrder: true, Peek: true}
+}
+
+// withRoom has every kernel take new jobs for as long as use takes. One refuses them while it has too many finished jobs with
+// no client, so enough of those are given one.
+func (o *oldChip) withRoom(ctx context.Context, jobs []message.Job, use func() error) error {
+	const secondMostFinished = 256
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	finished := map[int]int{}
+	for _, j := range jobs {
+		if j.State != message.Finished || backup.IsImported(o.chip, j.ID) {
+			continue
+		}
+		if finished[j.Kernel]++; finished[j.Kernel] < secondMostFinished {
+			continue
+		}
+		a, _, err := o.openSecond(ctx, uint64(j.ID), firstMessages+"Attach", peekAt(j.ID))
+		if err != nil {
+			return err
+		}
+		clients.Go(func() {
+			defer a.Close()
+			for err == nil {
+				_, err = a.Receive(ctx)
+			}
+		})
+	}
+	return use()
+}
+
+// readView is backup.Source's ReadView. A job that cannot be entered or listed is named, and has no view.
+func (a *amender) readView(id message.JobID, succeeded bool) error {
+	ctx, o := a.ctx, a.copy
+	answer, err := o.askSecond(ctx, uint64(id), firstMessages+"Attach", peekAt(id))
 	if err != nil {
 		return err
 	}
@@ -111,7 +162,8 @@ func (o *oldChip) readSecondView(ctx context.Context, id message.JobID, succeede
 	}
 	view, tops, bases := start.describe(o.chip.Image)
 	view.SavesImage = start.SaveImage != "" && succeeded
-	if err := sink.Put(backup.ArchivedView(view, volumes)); err != nil || len(tops) == 0 {
+	if len(tops) == 0 {
+		_, err := backup.BeginView(a.to, view, a.used)
 		return err
 	}
 	for _, m := range start.Mounts {
@@ -122,19 +174,68 @@ func (o *oldChip) readSecondView(ctx context.Context, id message.JobID, succeede
 			}
 		}
 	}
-	return o.enterFinished(ctx, id, func(p *chipfiles.Proxy) error {
-		disk := o.chip.Files().Disk()
+	var own *backup.ViewSink
+	read := func(p *chipfiles.Proxy) (err error) {
+		trees, points := make([]*chipfiles.OwnTree, len(tops)), map[string]chipfiles.FileID{}
 		for i, top := range tops {
-			base, err := disk.OpenTree(bases[i])
-			if err == nil {
-				err = p.ReadOwn(top, base, func(file string) bool { return backup.IsCovered(view, file) }, sink)
-			}
-			if err != nil {
+			if trees[i], err = p.ListOwn(top); err != nil {
 				return err
 			}
+			maps.Copy(points, trees[i].Mounts)
 		}
+		view.MoveMounts(start.findMounts(points, a.tops), start.Var)
+		own, err = backup.BeginView(a.to, view, a.used)
+		for i := 0; i < len(trees) && err == nil; i++ {
+			var base *image.Tree
+			if base, err = o.chip.Files().Disk().OpenTree(bases[i]); err == nil {
+				err = p.ReadOwn(trees[i], base, own)
+			}
+		}
+		return err
+	}
+	err = o.withRoom(ctx, a.jobs, func() error { return o.enterFinished(ctx, id, read) })
+	switch {
+	case own != nil:
+		for _, note := range own.Notes {
+			a.say(fmt.Sprintf("job %d: %s", id, note))
+		}
+	case ctx.Err() == nil:
+		a.say(fmt.Sprintf("job %d: its own files are left out, and only the old chip has them: %v", id, err))
 		return nil
-	})
+	}
+	return err
+}
+
+// findMounts tells which of the job's mounts is at each of some points, for View.MoveMounts. tops are as visitVolumes gives them.
+func (s *secondStart) findMounts(points, tops map[string]chipfiles.FileID) map[string]string {
+	// A folder is known only by its device, so it takes the first point that has that.
+	wanted, places := map[string]chipfiles.FileID{"/var/tmp": tops["/var/tmp"]}, map[string]string{}
+	for _, m := range s.Mounts {
+		if m.Volume != "" {
+			wanted[m.Guest] = tops[archive.VolumesDir+m.Volume]
+		} else if m.Dir != "" {
+			major, minor := abi.SplitDevice(m.Live.Top.Device)
+			wanted[m.Guest] = chipfiles.FileID{Device: abi.Device(major|1<<11, minor)}
+		}
+	}
+	for _, point := range slices.Sorted(maps.Keys(points)) {
+		isAt := func(given, point string) bool {
+			want, isGiven := wanted[given]
+			got, isPoint := points[point]
+			return isGiven && isPoint && want.Device == got.Device && cmp.Or(want.Inode, got.Inode) == got.Inode
+		}
+		if isAt(point, point) {
+			places[point] = point
+			continue
+		}
+		for _, given := range slices.Sorted(maps.Keys(wanted)) {
+			if places[given] == "" && !isAt(given, given) && isAt(given, point) {
+				places[given] = point
+				break
+			}
+		}
+	}
+	return places
 }
 
 // describe also lists where the job has file systems of its own, and the trees that those began as.
@@ -166,7 +267,7 @@ func (s *secondStart) describe(chips image.Hash) (view message.View, tops []stri
 }
 
 // enterFinished runs the proxy as root among the files of a finished job. Only `cp` may enter one, but `exec --in` may enter a `cp`.
-// So one is begun, which waits for ever to write to a FIFO.
+// So one is begun, which waits for ever to write to a FIFO. It copies its own program, the one file that no job can have taken away.
 func (o *oldChip) enterFinished(ctx context.Context, id message.JobID, use func(*chipfiles.Proxy) error) error {
 	fifo, job := filepath.Join(filepath.Dir(o.bareImage), "unread"), strconv.FormatUint(uint64(id), 10)
 	if err := unix.Mkfifo(fifo, 0o600); err != nil {
@@ -177,7 +278,7 @@ func (o *oldChip) enterFinished(ctx context.Context, id message.JobID, use func(
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		cmd := o.command(copying, "cp", job+":/proc/version", fifo)
+		cmd := o.command(copying, "cp", job+":"+backup.ProxyPath, fifo)
 		cmd.Cancel = func() error { return cmd.Process.Kill() }
 		stop(cmp.Or(explained(copying, cmd), errors.New("the old release's `cp` has not waited")))
 	}()

@@ -89,7 +89,7 @@ func TestAnArchiveWithChangedFilesReplacesNoOther(t *testing.T) {
 	s, file := newChip(t, thisVersion(t)), filepath.Join(t.TempDir(), "backup")
 	s.do("export", file)
 	good := read(t, file)
-	s.guest("leave-churner")
+	s.guest("leave-churner", "/tmp/churning")
 	await(t, "an export during which the file changes", func() bool {
 		export := s.start("export", file)
 		if export.wait() == nil { // the writer got no turn

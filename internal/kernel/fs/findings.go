@@ -104,3 +104,14 @@ func (l *Findings) Take(n *node.Node) *Change {
 	}
 	return &c
 }
+
+// Outdated returns those of the files that a later survey has not found the same. A new name shows in its directory.
+func (l Findings) Outdated(later Findings) Findings {
+	versionOf := func(f *finding) [3]int64 { return [...]int64{f.Size, f.Mtime, f.Ctime} }
+	now := map[Ref][3]int64{}
+	for _, f := range later.left {
+		now[f.File] = versionOf(f)
+	}
+	l.left = slices.DeleteFunc(slices.Clone(l.left), func(f *finding) bool { return f.Mode == 0 || now[f.File] == versionOf(f) })
+	return l
+}

@@ -24,9 +24,12 @@ var viewReadersPart = node.NewPart(func(*node.Node) *viewReaders { return &viewR
 type viewReader struct {
 	job     *job
 	peer    machine.Peer
+	view    *message.View // that has yet to be sent
+	places  fs.MountPlaces
 	trees   []ownTree // that are left
 	begun   bool      // the first of those
 	sending sending
+	recheck fs.Survey
 	done    message.Done
 	gone    bool
 }
@@ -61,7 +64,10 @@ func (s *viewReaders) open(n *node.Node, from machine.Peer, m message.ReadView) 
 		n.TellClient(from, unknown(m.Job))
 		return
 	case j.root != nil && j.outer == nil && j.start.Emulated == nil:
-		view = j.describeView(n)
+		if view = j.describeView(n); m.Files {
+			s.begin(n, from, j).view = &view
+			return
+		}
 	}
 	if n.TellClient(from, view); m.Files && !view.Absent {
 		s.begin(n, from, j)
@@ -69,11 +75,12 @@ func (s *viewReaders) open(n *node.Node, from machine.Peer, m message.ReadView) 
 }
 
 // begin sends a client the own files of a job.
-func (s *viewReaders) begin(n *node.Node, to machine.Peer, j *job) {
+func (s *viewReaders) begin(n *node.Node, to machine.Peer, j *job) *viewReader {
 	s.detach(to)
 	j.serving++
 	s.of[to] = &viewReader{job: j, peer: to, trees: j.ownTrees(), sending: sending{credit: message.Window}}
 	n.Spawn(s.of[to])
+	return s.of[to]
 }
 
 func (s *viewReaders) detach(client machine.Peer) {
@@ -84,8 +91,9 @@ func (s *viewReaders) detach(client machine.Peer) {
 	}
 }
 
+// describeView has the mounts where the job asked for them.
 func (j *job) describeView(n *node.Node) message.View {
-	view := message.View{Image: cmp.Or(j.start.Image, n.Config.Image), User: j.start.User, SavesImage: j.savesRoot()}
+	view := message.View{Image: cmp.Or(j.start.Image, n.Config.Image), Root: j.start.Root, User: j.start.User, SavesImage: j.savesRoot()}
 	view.UID, view.GID = j.view.Job.Owner.UID, j.view.Job.Owner.GID
 	view.OwnRoot = slices.ContainsFunc(j.ownTrees(), func(tree ownTree) bool { return tree.top != j.view.Top() })
 	for _, m := range j.start.Mounts {
@@ -120,6 +128,15 @@ func (j *job) ownTrees() (trees []ownTree) {
 // Serve implements node.Request.
 func (r *viewReader) Serve(t *node.Task) (any, error) {
 	n := t.Node
+	if r.view != nil {
+		places, err := r.places.Step(t, r.job.view.Mounts)
+		if err != nil {
+			return nil, err
+		}
+		r.view.MoveMounts(places, r.job.start.Var)
+		n.TellClient(r.peer, *r.view)
+		r.view = nil
+	}
 	for ; len(r.trees) > 0; r.trees = r.trees[1:] {
 		if !r.begun {
 			n.TellClient(r.peer, message.OwnTree{Guest: r.trees[0].guest})
@@ -128,7 +145,10 @@ func (r *viewReader) Serve(t *node.Task) (any, error) {
 		if err := r.sending.sendTree(t, r.trees[0].top, r.peer, r.gone); err != nil {
 			return nil, r.job.changed.Wait(t)
 		}
-		r.done.Failure, r.done.Partial = cmp.Or(r.done.Failure, r.sending.failure), r.done.Partial || r.sending.partial
+		if err := r.nameUnsteady(t); err != nil {
+			return nil, err
+		}
+		r.done.Failure, r.done.Partial = cmp.Or(r.done.Failure, r.sending.failure), r.done.Partial || r.sending.tooLong
 		r.sending, r.begun = sending{credit: r.sending.credit}, false
 	}
 	if !r.gone {
@@ -138,4 +158,20 @@ func (r *viewReader) Serve(t *node.Task) (any, error) {
 	r.job.serving--
 	r.job.changed.WakeAll()
 	return nil, nil
+}
+
+// nameUnsteady surveys a tree again that has been sent, since a process may have outlived the job. Its only error is ErrWait.
+func (r *viewReader) nameUnsteady(t *node.Task) error {
+	now, err := r.recheck.Step(t, r.trees[0].top)
+	if err == node.ErrWait {
+		return err
+	}
+	const mostNamed = 100
+	outdated := r.sending.found.Outdated(now) // after a failure, that is all
+	for range mostNamed {
+		if c := outdated.Take(t.Node); c != nil && !r.gone {
+			t.Node.TellClient(r.peer, message.Unsteady{Path: c.Path})
+		}
+	}
+	return nil
 }

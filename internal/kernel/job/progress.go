@@ -69,3 +69,11 @@ func (s *progressRecords) detach(n *node.Node, client machine.Peer) {
 		n.TellClient(r.line[0], message.Progress{Bytes: r.bytes})
 	}
 }
+
+// StoppedProgress returns a record of a kernel that has stopped. It is empty if there is none.
+func StoppedProgress(n *node.Node, key string) message.Progress {
+	if r := progressPart.Of(n).byKey[key]; r != nil {
+		return message.Progress{Bytes: r.bytes}
+	}
+	return message.Progress{}
+}

@@ -23,13 +23,15 @@ type sending struct {
 	notes     notes
 	failure   string // why the changes are not all there
 	partial   bool   // a file could not be sent
+	tooLong   bool   // since its path is
 	begun     bool
 	survey    fs.Survey
 	surveyed  bool
-	changes   fs.Findings
-	next      *fs.Change // taken from those, and not yet all cut into pieces
-	offset    int64      // in that
-	sparse    bool       // that has had a piece of zeros, so its holes are sought
+	found     fs.Findings
+	changes   fs.Findings // those of them that are left
+	next      *fs.Change  // taken from those, and not yet all cut into pieces
+	offset    int64       // in that
+	sparse    bool        // that has had a piece of zeros, so its holes are sought
 	seek      fs.Seek
 	withdrawn string   // the last file that could not be read whole
 	pieces    []*piece // in the order in which they go
@@ -71,7 +73,7 @@ func (s *sending) sendTree(t *node.Task, top fs.Ref, to machine.Peer, gone bool)
 		} else if err != nil {
 			s.failure = fmt.Sprintf("listing what the job changed: %v", err)
 		}
-		s.changes, s.surveyed = changes, true
+		s.found, s.changes, s.surveyed = changes, changes, true
 		s.next = s.changes.Take(t.Node)
 	}
 	for {
@@ -137,7 +139,9 @@ func (s *sending) cut(n *node.Node) {
 func (s *sending) describe(c fs.Change) *message.Change {
 	if c.Skipped != "" {
 		s.notes.add("%q was not saved: %s", path.Join("/", c.Path), c.Skipped)
-		s.partial = s.partial || c.Skipped == fs.TooLong
+		if c.Skipped == fs.TooLong {
+			s.partial, s.tooLong = true, true
+		}
 	}
 	switch {
 	case c.Removed:

@@ -1203,7 +1203,9 @@ type View struct {
 	// Where it saw folders of the host's.
 	Folders [][]byte `protobuf:"bytes,5,rep,name=folders,proto3" json:"folders,omitempty"`
 	// Its root is to become an image, by the entries of a Folder.
-	SavesImage    bool `protobuf:"varint,6,opt,name=saves_image,json=savesImage,proto3" json:"saves_image,omitempty"`
+	SavesImage bool `protobuf:"varint,6,opt,name=saves_image,json=savesImage,proto3" json:"saves_image,omitempty"`
+	// Where it had the chip's /var/tmp, if it had renamed a directory above that. The other mounts too are given where they were last.
+	VarTmp        []byte `protobuf:"bytes,7,opt,name=var_tmp,json=varTmp,proto3" json:"var_tmp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1280,13 @@ func (x *View) GetSavesImage() bool {
 		return x.SavesImage
 	}
 	return false
+}
+
+func (x *View) GetVarTmp() []byte {
+	if x != nil {
+		return x.VarTmp
+	}
+	return nil
 }
 
 // VolumeMount is a Volume as a job had it.
@@ -2381,7 +2390,7 @@ const file_archive_proto_rawDesc = "" +
 	"\aseconds\x18\x05 \x01(\x01R\aseconds\x12!\n" +
 	"\foutput_bytes\x18\x06 \x01(\x03R\voutputBytes\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x14\n" +
-	"\x05owner\x18\b \x01(\tR\x05owner\"\xc7\x01\n" +
+	"\x05owner\x18\b \x01(\tR\x05owner\"\xe0\x01\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"image_hash\x18\x01 \x01(\fR\timageHash\x12\x12\n" +
@@ -2390,7 +2399,8 @@ const file_archive_proto_rawDesc = "" +
 	"\avolumes\x18\x04 \x03(\v2\x1c.rookery.archive.VolumeMountR\avolumes\x12\x18\n" +
 	"\afolders\x18\x05 \x03(\fR\afolders\x12\x1f\n" +
 	"\vsaves_image\x18\x06 \x01(\bR\n" +
-	"savesImage\"]\n" +
+	"savesImage\x12\x17\n" +
+	"\avar_tmp\x18\a \x01(\fR\x06varTmp\"]\n" +
 	"\vVolumeMount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -17,10 +17,12 @@ import (
 // It does not matter whether zeros are data or a hole, nor at which page boundaries data is cut into records.
 type Inventory struct {
 	sums    map[string]uint64 // by what the user calls each
-	dirs    map[string]bool   // among the chip's own files
+	dirs    map[string]bool   // among the chip's own files, and the jobs'
+	own     map[string]uint64 // the job whose own file a sum is of
 	current string
 	inJob   bool
 	job     string // the last
+	jobID   uint64
 	inView  bool
 }
 
@@ -30,7 +32,7 @@ const PageSize = 4096
 // Put implements Sink.
 func (inv *Inventory) Put(record proto.Message) error {
 	if inv.sums == nil {
-		inv.sums, inv.dirs = map[string]uint64{}, map[string]bool{}
+		inv.sums, inv.dirs, inv.own = map[string]uint64{}, map[string]bool{}, map[string]uint64{}
 	}
 	switch r := record.(type) {
 	case *Entry:
@@ -43,7 +45,7 @@ func (inv *Inventory) Put(record proto.Message) error {
 			}
 		}
 	case *Job:
-		inv.job = fmt.Sprint("job ", r.Id)
+		inv.job, inv.jobID = fmt.Sprint("job ", r.Id), r.Id
 		inv.current, inv.inJob = inv.job, true
 	case *View: // the chip may lack its image, and then has another
 		inv.inView = true
@@ -69,15 +71,23 @@ func (inv *Inventory) Put(record proto.Message) error {
 
 // putOwn takes one of a job's own files. Which directories and removals are listed, and in which order, depends on how they came about.
 func (inv *Inventory) putOwn(e *Entry) {
-	name := func(path []byte) string { return fmt.Sprintf("%s's /%s", inv.job, path) }
-	switch inv.current = name(e.Path); {
-	case e.Type() == 0 || e.Type() == abi.S_IFDIR:
+	name := func(path []byte) string { return ownName(inv.jobID, "/"+string(path)) }
+	inv.current = name(e.Path)
+	switch inv.own[inv.current] = inv.jobID; {
+	case e.Type() == 0:
+	case e.Type() == abi.S_IFDIR:
+		inv.dirs[inv.current] = true
 	case len(e.Link) > 0:
 		inv.sums[inv.current] = inv.sums[name(e.Link)]
 	default:
 		inv.sums[inv.current] = xxh3.Hash(fmt.Appendln(nil, e.Mode, e.Uid, e.Gid, e.Mtime, e.Size, e.Target))
 	}
 }
+
+func ownName(job uint64, path string) string { return fmt.Sprintf("job %d's %s", job, path) }
+
+// HasOwnDir reports whether a directory is among those that follow a job's View.
+func (inv *Inventory) HasOwnDir(job uint64, path string) bool { return inv.dirs[ownName(job, path)] }
 
 // HasDir reports whether a directory is among the chip's own files.
 func (inv *Inventory) HasDir(path string) bool { return inv.dirs[path] }
@@ -103,10 +113,11 @@ func sumPages(d *Data) (sum uint64) {
 	return sum
 }
 
-// Check returns an error that names a file or job in which got differs from inv.
-func (inv *Inventory) Check(got *Inventory) error {
+// Check returns an error that names a file or job in which got differs from inv. Some jobs may be known to lack their own files.
+func (inv *Inventory) Check(got *Inventory, withoutFiles ...uint64) error {
 	for name, want := range inv.sums {
 		switch sum, exists := got.sums[name]; {
+		case slices.Contains(withoutFiles, inv.own[name]):
 		case !exists:
 			return fmt.Errorf("%s is missing", name)
 		case sum != want:

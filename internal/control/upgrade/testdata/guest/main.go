@@ -146,13 +146,17 @@ func main() {
 	case "rework-image":
 		reworkImage()
 	case "churn":
-		for f, i := must(os.Create("/tmp/churning")), 0; ; i++ {
+		for f, i := must(os.Create(args[0])), 0; ; i++ {
 			must(f.WriteAt(fmt.Append(nil, i), 0))
 			time.Sleep(time.Millisecond)
 		}
 	case "leave-churner":
-		check(exec.Command("/proc/self/exe", "churn").Start())
-		await("/tmp/churning")
+		check(exec.Command("/proc/self/exe", "churn", args[0]).Start())
+		await(args[0])
+	case "steps":
+		for _, step := range args {
+			takeStep(strings.Fields(step))
+		}
 	case "build":
 		build()
 	}
@@ -356,4 +360,28 @@ func reworkImage() {
 	check(unix.Renameat2(unix.AT_FDCWD, "one", unix.AT_FDCWD, "other", unix.RENAME_EXCHANGE))
 	leave("/new")
 	leave("/root")
+}
+
+// takeStep is as the commands of those names. "make" writes a file's path into it, and "dig" makes a path too long for an archive.
+func takeStep(words []string) {
+	switch args := words[1:]; words[0] {
+	case "make":
+		check(os.MkdirAll(filepath.Dir(args[0]), 0o755))
+		write(args[0], args[0])
+	case "mv":
+		check(os.Rename(args[0], args[1]))
+	case "ln":
+		check(os.Symlink(args[0], args[1]))
+	case "rm":
+		check(os.RemoveAll(args[0]))
+	case "mkfifo":
+		check(unix.Mkfifo(args[0], 0o600))
+	case "umount":
+		check(unix.Unmount(args[0], unix.MNT_DETACH))
+	case "dig":
+		for range 140 {
+			check(os.Mkdir(strings.Repeat("d", 250), 0o755))
+			check(os.Chdir(strings.Repeat("d", 250)))
+		}
+	}
 }
