@@ -98,7 +98,7 @@ func TestOddJobsGoThroughBackups(t *testing.T) {
 func TestOddJobsGoThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
 	s := withOddJobs(t, secondVersion(t)).with(thisVersion(t))
-	s.start("upgrade").ends(0, "/job.rookery")
+	s.start("upgrade").ends(0, "/job.rookery", "/host is left out")
 	s.hasOddJobs()
 }
 

@@ -187,9 +187,14 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 		own, err = backup.BeginView(a.to, view, a.used)
 		for i := 0; i < len(trees) && err == nil; i++ {
 			var base *image.Tree
-			if base, err = o.chip.Files().Disk().OpenTree(bases[i]); err == nil {
-				err = p.ReadOwn(trees[i], base, own)
+			if base, err = o.chip.Files().Disk().OpenTree(bases[i]); err != nil {
+				return err
 			}
+			_, hasHost := trees[i].Mounts["/host"]
+			if _, hadHost := base.Find("host"); hasHost && !hadHost {
+				own.Notes = append(own.Notes, "its own /host is left out, since the old release's `cp` cannot see that")
+			}
+			err = p.ReadOwn(trees[i], base, own)
 		}
 		return err
 	}

@@ -151,6 +151,7 @@ func main() {
 			time.Sleep(time.Millisecond)
 		}
 	case "leave-churner":
+		write(args[0]+"-ballast", strings.Repeat("slow to read", 1<<20))
 		check(exec.Command("/proc/self/exe", "churn", args[0]).Start())
 		await(args[0])
 	case "steps":
