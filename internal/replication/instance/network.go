@@ -24,6 +24,7 @@ type handler interface {
 	status() []byte
 	// inspect and census are called on goroutines of their own, and may take long.
 	inspect() []byte
+	verify()
 	census(caller *os.File) []byte
 	rearrange()
 }
@@ -61,6 +62,7 @@ type network struct {
 	steady date // the monotonic time
 	// keptSetting is how far the date has been set, as the state folder has it.
 	keptSetting int64
+	dateDoubted bool
 	filter      filter
 	advice      Advice
 	delayed     []delayedFrame
@@ -345,6 +347,9 @@ func (n *network) greet(c *conn, frame []byte) {
 			n.drop(c) // it tries again
 		}
 	case roleStatus:
+		n.queue(c, n.handler.status())
+	case roleVerify:
+		n.handler.verify()
 		n.queue(c, n.handler.status())
 	case roleInspect:
 		n.answerAside(c, func(*os.File) []byte { return n.handler.inspect() })
