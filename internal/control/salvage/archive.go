@@ -75,12 +75,30 @@ func (a *archiver) findAll() (volumes []*archive.Volume) {
 	left, known := a.remains.Volumes()
 	if !known {
 		a.lose("the named volumes, if there were any", "their names were on a kernel that is lost")
+		return a.findStrays()
 	}
 	for _, v := range left {
 		if volumes = append(volumes, &archive.Volume{Name: v.Name, Quota: v.Quota}); v.Top != nil {
 			a.find(archive.VolumesDir+v.Name, *v.Top)
 		}
 	}
+	return volumes
+}
+
+// findStrays makes up a name and a top for each volume of which some directory is left.
+func (a *archiver) findStrays() (volumes []*archive.Volume) {
+	for i, dirs := range a.remains.Strays() {
+		v := &archive.Volume{Name: fmt.Sprint("lost-", i+1)}
+		top := archive.VolumesDir + v.Name
+		a.lose(top+"/", "this volume has lost its name and its quota, and of its top directory all but some directories")
+		for _, name := range slices.Sorted(maps.Keys(dirs)) {
+			dir := dirs[name]
+			a.found[top] = fs.TopOf(dir)
+			a.find(top+"/"+name, dir)
+		}
+		volumes = append(volumes, v)
+	}
+	slices.SortFunc(volumes, func(a, b *archive.Volume) int { return cmp.Compare(a.Name, b.Name) })
 	return volumes
 }
 

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -122,6 +123,41 @@ func (r Remains) Volumes() (all []LeftVolume, known bool) {
 	}
 	return all, true
 }
+
+// Strays is for remains that lack the registrar, and with it the names and the top directories of all volumes. It returns, for each
+// volume, the directories of its top that other kernels have, by their names.
+func (r Remains) Strays() (volumes []map[string]Node) {
+	byNumber := map[uint32]map[string]Node{}
+	for _, n := range r {
+		if n == nil {
+			continue
+		}
+		shards := maps.Collect(part.Of(n).shards.Unordered())
+		inOrder := func(a, b node.Name) int { return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.Serial, b.Serial)) }
+		for _, dir := range slices.SortedFunc(maps.Keys(shards), inOrder) {
+			sh := shards[dir]
+			v, up := sh.dir.Volume, sh.entry("..")
+			if isTmpfs := v.Device != 0; !v.isNamed() || isTmpfs || dir.Home != n.ID || !up.exists() || up.Inode != v.root().Inode {
+				continue
+			}
+			if byNumber[v.Number] == nil {
+				byNumber[v.Number] = map[string]Node{}
+			}
+			name := up.Target
+			if _, taken := byNumber[v.Number][name]; taken { // kernels may be behind each other
+				name = fmt.Sprintf("%.50s.%d-%d", name, dir.Home, dir.Serial)
+			}
+			byNumber[v.Number][name] = directory(sh.dir)
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(byNumber)) {
+		volumes = append(volumes, byNumber[number])
+	}
+	return volumes
+}
+
+// TopOf returns the top directory of the named volume that a file is in.
+func TopOf(f Node) Node { return directory(f.Volume.root()) }
 
 func (r Remains) lacksIndex(f Node) bool {
 	return f.inBase() && f.Volume.Base != (image.Hash{}) && !r[f.Volume.Anchor].Disk.CanGive(f.Volume.Base)

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -379,6 +380,9 @@ func takeStep(words []string) {
 		check(unix.Mkfifo(args[0], 0o600))
 	case "umount":
 		check(unix.Unmount(args[0], unix.MNT_DETACH))
+	case "pin": // to kernel 0
+		runtime.LockOSThread()
+		check(unix.SchedSetaffinity(0, &unix.CPUSet{1}))
 	case "dig":
 		for range 140 {
 			check(os.Mkdir(strings.Repeat("d", 250), 0o755))
