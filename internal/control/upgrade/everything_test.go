@@ -162,7 +162,7 @@ func TestEverythingGoesThroughBackups(t *testing.T) {
 func TestEverythingGoesThroughUpgrades(t *testing.T) {
 	t.Parallel()
 	f := furnish(t, secondVersion(t))
-	want := f.everything()
+	want := strings.Replace(f.everything(), "used    4.6 MiB", "used    4.7 MiB", 1) // that release counts no block for a file's second name
 	for _, name := range []string{"notes.txt", "reports/result"} {
 		check(t, shell(`mkdir -p "$(dirname "$0")"; echo "the operator's" >"$0"`, filepath.Join(f.state, name)))
 	}
