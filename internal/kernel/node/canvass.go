@@ -27,6 +27,7 @@ func Canvass(t *Task, r *Round, request Request, patience int64) (Replies, error
 
 // A canvass has a task of its own, so that the questions which it gives up on do not stay with a thread.
 type canvass struct {
+	// request is never served itself. Serving changes one, and a kernel that comes back is asked later than the others.
 	request  Request
 	patience int64
 
@@ -73,7 +74,19 @@ func (c *canvass) askThoseInTouch(t *Task) {
 	contacts := contactsPart.Of(t.Node).of
 	for _, id := range c.awaited {
 		if known := contacts[id]; c.questions[id] == nil && (known == nil || known.silence < c.patience) {
-			c.questions[id] = t.ask(id, c.request)
+			c.questions[id] = t.ask(id, c.requestFor(t.Node, id))
 		}
 	}
+}
+
+// requestFor gives this kernel a copy, as a message gives the others.
+func (c *canvass) requestFor(n *Node, id ID) Request {
+	if id != n.ID {
+		return c.request
+	}
+	copied, err := codec.Decode(codec.Append(nil, c.request))
+	if err != nil {
+		panic(err) // it has just been encoded
+	}
+	return copied.(Request)
 }
