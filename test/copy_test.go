@@ -85,7 +85,7 @@ func TestACopyUnderNohupOutlivesAHangup(t *testing.T) {
 	chip := up(t, 3)
 	submit(t, chip, "--name", "j", "sleep", "1000")
 	run(t, on(t, chip, "exec", "truncate", "-s", "1000001", "/tmp/f"))
-	script := "mkfifo out; nohup " + chip.Binary.Path + " cp --state " + chip.State + " j:/tmp/f out & { head -c 1 >/dev/null; kill -HUP $!; sleep 0.5; wc -c; } <out; wait $!"
+	script := "mkfifo out; trap '' INT; nohup " + chip.Binary.Path + " cp --state " + chip.State + " j:/tmp/f out & { head -c 1 >/dev/null; kill -HUP $!; kill -INT $!; sleep 0.5; wc -c; } <out; wait $!"
 	expect(t, "the rest of the copy", onHost(t, t.TempDir(), script), "1000000\n")
 }
 

@@ -17,6 +17,7 @@ func TestAnInheritedDescriptorIsTheHostsOwn(t *testing.T) {
 		"a growing file":         `echo >f; until [ -e done ]; do echo more >>f; sleep 0.002; done & d follow 3<f; : >done; wait`,
 		"appends for a while":    `seq 3 >f; { d append write a noappend seek 0; echo x >&3; } 3<>f; cat f`,
 		"no appends for a while": `seq 3 >f; { d noappend seek 0 write a append; echo x >&3; } 3>>f; cat f`,
+		"a file of /proc":        `d read 9 3</proc/meminfo`,
 		"offsets":                `seq 9 >f; { d read 2 tell send seek 8 read 2 end seek 12 write no; cat <&3; } 3<f`,
 		"long reads and copies":  `seq 400000 >f; { read -u 3; d send longread send; head -c 9 <&3; } 3<f; { d longread 3<&0 2>&0 >&4; head -c 9 >&4; } 4>&1 <>f`,
 		"one file":               `seq 3 >f; d write a pread 0 size pwrite 3 read 3 map truncate 3 write b name f byname f read 9 end long size tell flags 3<>f; cksum f`,
@@ -38,7 +39,8 @@ func TestAnInheritedDescriptorIsTheHostsOwn(t *testing.T) {
 func TestAStdinFileUnderExecIsAFile(t *testing.T) {
 	t.Parallel()
 	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/descriptors.c")
-	job := chip.Binary.Path + " exec --dir . --state " + chip.State + " " + program
+	job := chip.Binary.Path + " exec --timeout 2m --dir . --state " + chip.State + " " + program
 	expect(t, "reads under signals", onHost(t, t.TempDir(), "truncate -s 20000000 f; "+job+" stdin harried <f"), "20000000 ")
 	expect(t, "mappings around a write by name", onHost(t, t.TempDir(), "echo abc >f; "+job+" stdin map overwrite f map <f"), "abc 1 Obc ")
+	expect(t, "such a mapping under signals", onHost(t, t.TempDir(), "seq 2000000 | tr -d '\\n' >f; "+job+" stdin overwrite f timer map <f"), "1 O23 ")
 }

@@ -79,8 +79,12 @@ Start with "rookery demo".`,
 
 // interruptible gives a context that ends with Ctrl-C, SIGTERM or one of more, so that the command can clean up.
 func interruptible(cmd *cobra.Command, more ...os.Signal) (context.Context, context.CancelFunc) {
-	more = slices.DeleteFunc(more, signal.Ignored) // nohup
-	return signal.NotifyContext(cmd.Context(), append(more, syscall.SIGINT, syscall.SIGTERM)...)
+	return signal.NotifyContext(cmd.Context(), append(unlessIgnored(more...), syscall.SIGINT, syscall.SIGTERM)...)
+}
+
+// unlessIgnored leaves out the signals that the caller has had ignored, as nohup does.
+func unlessIgnored(signals ...os.Signal) []os.Signal {
+	return slices.DeleteFunc(signals, signal.Ignored)
 }
 
 // group makes a command that only holds others. Unlike cobra's own, it fails on a word that it does

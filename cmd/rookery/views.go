@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path"
 	"strings"
 	"syscall"
@@ -81,7 +82,7 @@ A job's PATH is from /job unless it begins with a slash. Write ./ before a name 
 			return err
 		}
 		defer showProgress("copying " + from)()
-		interrupted, stop := interruptible(cmd, syscall.SIGHUP)
+		interrupted, stop := signal.NotifyContext(cmd.Context(), append(unlessIgnored(syscall.SIGHUP, syscall.SIGINT), syscall.SIGTERM)...)
 		defer stop()
 		ctx, end := context.WithCancelCause(ctx)
 		defer end(nil)

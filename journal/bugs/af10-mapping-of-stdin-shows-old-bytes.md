@@ -12,4 +12,4 @@
 
 **Test.** `TestAStdinFileUnderExecIsAFile`.
 
-**Cost.** Each such mapping fetches the whole file.
+**Cost.** The first mapping after each change fetches the whole file.

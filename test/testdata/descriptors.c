@@ -61,6 +61,7 @@ int main(int argc, char **argv) {
         else if (IS("skips"))
             for (int i = 0; i < 100; i++) lseek(3, 10, SEEK_CUR);
         else if (IS("follow")) tell(follow());
+        else if (IS("timer")) sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick, .sa_flags = SA_RESTART}, NULL), ualarm(5000, 5000);
         else if (IS("harried")) tell(harried());
         else if (IS("noappend")) tell(fcntl(3, F_SETFL, 0));
         else if (IS("handover")) {

@@ -34,17 +34,17 @@ type inherited struct {
 }
 
 // Inherit returns a capability with these flags, for a host's description of a file that this kernel has just opened. It uses the
-// ticket up. It returns false if that is not of a regular file, and then leaves it alone.
-func Inherit(n *node.Node, file caps.Ticket, flags uint32, host HostDescription) (caps.Ticket, bool) {
+// ticket up. A file that is no regular one on the chip, as in /proc, is returned as it is.
+func Inherit(n *node.Node, file caps.Ticket, flags uint32, host HostDescription) caps.Ticket {
 	d, _ := caps.Find(n, file.Cap)
 	if d == nil {
-		return file, false
+		return file
 	}
 	open, isRegular := d.File().(*regular)
 	if !isRegular {
-		return file, false
+		return file
 	}
-	return caps.NewRoot(n, &inherited{handle: handle{opened: open.opened}, file: open, keeps: file, host: host}, flags|abi.O_LARGEFILE, d.Path()), true
+	return caps.NewRoot(n, &inherited{handle: handle{opened: open.opened}, file: open, keeps: file, host: host}, flags|abi.O_LARGEFILE, d.Path())
 }
 
 // An inheritedCall is the state of a call that takes several others, each of which may be stepped again after it has ended.

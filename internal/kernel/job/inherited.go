@@ -52,13 +52,10 @@ func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *pr
 	if err != nil {
 		return err
 	}
-	given := true
 	if d.Shared {
-		ticket, given = fs.Inherit(t.Node, ticket, d.Flags, &hostDescription{job: j, number: d.Number})
+		ticket = fs.Inherit(t.Node, ticket, d.Flags, &hostDescription{job: j, number: d.Number})
 	}
-	if given {
-		addCopy(t.Node, p.Files, ticket.Cap, d.Number)
-	}
+	addCopy(t.Node, p.Files, ticket.Cap, d.Number)
 	ticket.Drop(t.Node)
 	return nil
 }

@@ -57,6 +57,8 @@ type inputFile struct {
 	copy   *caps.Ticket
 	copied int64
 	mapped bool // the copy may be in use
+	// copiedFrom is the size and mtime of the file when the copy was last begun again.
+	copiedFrom [2]int64
 }
 
 // openInputFile also returns descriptor 0.
@@ -340,7 +342,9 @@ func (f *inputFile) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 		if err := f.measure(t, &m.measure); err != nil {
 			return vm.Source{}, err
 		}
-		f.copied, f.hasPiece = 0, false
+		if now := [2]int64{f.source.Size, f.in.stat.Mtime}; now != f.copiedFrom {
+			f.copied, f.copiedFrom, f.hasPiece = 0, now, false
+		}
 	}
 	if m.begun = true; !m.filled {
 		if err := f.fillCopy(t, &c.Ask, m); err == abi.ERESTARTSYS {
