@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"rookery/internal/storage/store"
 )
 
 // The cache still has the right bytes, and nothing has a new date.
@@ -38,4 +40,22 @@ func TestUpMendsRotBeneathTheCache(t *testing.T) {
 	}
 	run(t, on(t, chip, "up"))
 	waitUntil(t, "the disk has the right bytes", isStored) // one that no log names yet may still be on its way
+}
+
+func TestALostFileOfTheImageIsTakenFromAnyCopy(t *testing.T) {
+	t.Parallel()
+	home, root := t.TempDir(), smallImage(t)
+	onHost(t, root, "echo telltale >note")
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", root)
+	onHost(t, root, "rm note") // or the image could be made again
+	spare := objectIn(chip.State+"/files", "telltale\n")
+	read := func() { expect(t, "the note", run(t, on(t, chip, "exec", "cat", "/note")), "telltale\n") }
+	read()
+	waitUntil(t, "there is a second copy", func() bool { return isThere(spare) })
+	run(t, on(t, chip, "down"))
+	onHost(t, home, "rm "+objectIn(home, "telltale\n"))
+	run(t, on(t, chip, "up"))
+	read()
+	onHost(t, home, "rm -f "+objectIn(home, "telltale\n")+" "+spare) // which leaves an instance's
+	read()
 }

@@ -30,12 +30,13 @@ func (f Files) CheckImageIsWhole() error {
 	if _, err := store.Open(string(f.Store)); err != nil { // which makes one that has gone
 		return err
 	}
-	whole := f.Store.IsWhole(f.Image)
-	if !whole && len(f.Hosts) > 1 && !errors.Is(f.BringImage(context.Background(), f.Image), errNoCopy) {
-		return nil
-	}
-	if !whole && !f.Store.Remake(f.ImageName, f.Image) {
-		return fmt.Errorf("the store %s has lost all or part of the chip's image %q: restore the store, or import the same image again", f.Store, f.ImageName)
+	if !f.Store.IsWhole(f.Image) {
+		if err := f.BringImage(context.Background(), f.Image); err == nil || len(f.Hosts) > 1 && !errors.Is(err, errNoCopy) {
+			return nil
+		}
+		if !f.Store.Remake(f.ImageName, f.Image) && !f.havePutBack(f.Image) {
+			return fmt.Errorf("the store %s has lost all or part of the chip's image %q: restore the store, or import the same image again", f.Store, f.ImageName)
+		}
 	}
 	if hostfile.Touch(receipt) != nil || os.Chtimes(receipt, began, began) != nil {
 		os.Remove(receipt) // it only saves time

@@ -49,6 +49,18 @@ func (f Files) fetchFromInstances(h image.Hash, into store.Receiver, asker int) 
 	return err
 }
 
+// havePutBack has this host's instances put back all that the store lacks of a tree, and reports whether they could.
+func (f Files) havePutBack(tree image.Hash) bool {
+	isLost := func(h image.Hash) bool {
+		return !f.Store.Has(h) && (f.askInstancesFor(h, f.Local()) != nil || !f.Store.Has(h))
+	}
+	if isLost(tree) {
+		return false
+	}
+	files, err := f.Store.Contents(tree)
+	return err == nil && !slices.ContainsFunc(files, isLost)
+}
+
 // askInstancesFor has some of this host's instances put a file back. If it fails, one that has not done so may yet.
 func (f Files) askInstancesFor(h image.Hash, ids []int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)

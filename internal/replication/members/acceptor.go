@@ -153,8 +153,13 @@ func (a *Acceptor) Answer(req Request) Answer {
 		}
 		granted = next == a.vote || a.cast(next) == nil
 	}
-	objects := req.Decree.Change.Kind == replica.Lose && !a.storage.Misses(req.Decree.Change.Host)
-	return Answer{a.membership.Decrees(), a.vote, granted, objects, a.blank, a.process}
+	return Answer{a.membership.Decrees(), a.vote, granted, a.objectsTo(req.Decree.Change), a.blank, a.process}
+}
+
+// objectsTo reports that a change takes a host for lost which this one does not miss.
+func (a *Acceptor) objectsTo(c replica.Change) bool {
+	stays := func(host int) bool { return a.membership.Wish(host).Wanted && !a.storage.Misses(host) }
+	return c.Kind == replica.Lose && !a.storage.Misses(c.Host) || c.Kind == replica.PlanNarrow && stays(c.Host) && stays(c.Second)
 }
 
 // note remembers claims even if it cannot save them: a host whose disk is full must not keep the others from recalling.

@@ -234,6 +234,19 @@ func TestAHostIsLostOnlyIfAMajorityMissesIt(t *testing.T) {
 	}
 }
 
+func TestNoSeatsAreGivenUpForAHostThatIsHeardAndWanted(t *testing.T) {
+	c, founding := newCluster(5, 5)
+	objects := func(r *Membership) bool {
+		return c[0].acceptor.Answer(Request{Decrees: r.Decrees(), Decree: Decree{Change: replica.Change{Kind: replica.PlanNarrow, Host: 4, Second: 4}}}).Objects
+	}
+	missed := objects(founding)
+	c[0].misses = false
+	heard, unwanted := objects(founding), objects(founding.With([]Decree{{Wish: Wish{Host: 4, Name: "e"}}}))
+	if missed || !heard || unwanted {
+		t.Errorf("it objects if the host is missed: %t; heard: %t; asked to leave: %t", missed, heard, unwanted)
+	}
+}
+
 func TestHealth(t *testing.T) {
 	quick, slow := Vitals{Disk: time.Millisecond}, Vitals{Disk: 400 * time.Millisecond}
 	for name, c := range map[string]struct {

@@ -51,7 +51,7 @@ func (n *Node) syncLogs(done func()) {
 	}
 	y := wal.BeginSync(n.journal, stores)
 	if !y.HasWork() {
-		y.Finish()
+		n.finishSync(y)
 		done()
 		return
 	}
@@ -62,9 +62,20 @@ func (n *Node) syncLogs(done func()) {
 		defer n.catch()
 		diskio.Must(err)
 		n.now = n.cfg.Host.Now()
-		y.Finish()
+		n.finishSync(y)
 		done()
 	})
+}
+
+// finishSync also wakes the seats whose chunks the sync has made garbage. Nothing else may happen to them for minutes.
+func (n *Node) finishSync(y *wal.Sync) {
+	y.Finish()
+	for _, g := range n.groups {
+		if g.store.Chunks().HasChores() {
+			g.stepAt = min(g.stepAt, n.now+removalGap)
+			n.reached(n.now + removalGap) // so that the Node steps then
+		}
+	}
 }
 
 // syncAhead keeps what a flush would have to write small, and lets go of the files that a checkpoint has replaced.

@@ -145,3 +145,26 @@ func TestTheFirstScrubReadsEveryChunk(t *testing.T) {
 	}
 	s.call(client, toy.Job{})
 }
+
+// Their files may go only after a sync, and nothing else happens to a backup then.
+func TestAnIdleBackupRemovesTheChunksThatWereDropped(t *testing.T) {
+	t.Parallel()
+	s := begin(t, sim.Options{Kernels: 8, Gated: true, Factory: toy.ChunkingFactory(8)})
+	for range 30 {
+		client := s.attach(0, sim.AnyInstance)
+		s.call(client, toy.Job{})
+		s.must(client.Close())
+		for range 20 { // each of a keeper's syncs takes a second or more
+			s.SetHung(8, true)
+			s.must(s.RunFor(time.Second))
+			s.SetHung(8, false)
+			s.must(s.RunFor(time.Millisecond))
+		}
+		s.must(s.RunFor(4 * time.Second))
+		for _, id := range s.Layout().Seats(0) {
+			if files, want := s.chunkFiles(id), toy.Chunks(s.Machine(0)); len(files) != want {
+				t.Fatalf("instance %d should have %d chunks, and has %v", id, want, files)
+			}
+		}
+	}
+}
