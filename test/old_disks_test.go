@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"os/exec"
 	"testing"
 
 	"rookery/internal/harness/rig"
@@ -67,4 +68,21 @@ func TestARollbackDoesNotHideTwoOldDisks(t *testing.T) {
 	must(0, rig.CopyDisk(whole, d.disk(8)))(t)
 	d.do("up")
 	d.holds("confirmed")
+}
+
+func TestARollbackThatCannotFitLeavesTheRoomFree(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	script := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `
+		mount -t tmpfs -o size=400m,mode=700 none "$1"; cd "$1"; export ROOKERY_STATE=state
+		trap 'rm -f filler; "$0" down' EXIT
+		"$0" up --kernels 8
+		for k in 0 1 2 3 4 5 6 7; do head -c 600k /dev/urandom | "$0" exec --via $k cat >/dev/null; done
+		"$0" fault power >&2
+		cat /dev/zero >filler || truncate -s -512k filler
+		size() { cat state/instances/*/journal.* | wc -c; }
+		before=$(size)
+		"$0" up || test $(size) = $before
+		rm filler; "$0" up`, rookery(t).Path, t.TempDir())
+	run(t, script)
 }

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/replication/replica"
 	"rookery/internal/replication/wal"
 	"rookery/internal/storage/hostfile"
@@ -134,12 +136,16 @@ func (r *rollback) run() (orphans uint64, _ error) {
 		return 0, errors.Join(refusal, err)
 	}
 	writing = true
+	cramped := r.cramped(plan)
 	_, failures = onEachDisk(len(locked), syncPatience, func(id int, alive func()) (struct{}, error) {
 		l := locked[id]
 		if l.disk == nil {
 			return struct{}{}, nil
 		}
 		defer l.disk.close()
+		if cramped[id] {
+			return struct{}{}, &fs.PathError{Op: "write", Path: r.chip.Dir(id), Err: unix.ENOSPC}
+		}
 		*l.alive = alive
 		return struct{}{}, plan.Write(id, now())
 	})
@@ -148,6 +154,21 @@ func (r *rollback) run() (orphans uint64, _ error) {
 	}
 	r.dropRescues()
 	return plan.Orphans(), nil
+}
+
+// cramped has the instances that are sure to run out of room. To try would take all that the user has freed so far.
+func (r *rollback) cramped(plan *replica.Rollback) map[int]bool {
+	cramped, taken := map[int]bool{}, map[uint64]int64{}
+	for id := range r.chip.Size() {
+		var dir unix.Stat_t
+		var disk unix.Statfs_t
+		if need := plan.LeastRoom(id); need > 0 && unix.Stat(r.chip.Dir(id), &dir) == nil {
+			if cramped[id] = taken[dir.Dev]+need > freeIn(&disk, unix.Statfs(r.chip.Dir(id), &disk) == nil); !cramped[id] {
+				taken[dir.Dev] += need
+			}
+		}
+	}
+	return cramped
 }
 
 func (r *rollback) read(id int, alive func()) (l lockedFolder, err error) {

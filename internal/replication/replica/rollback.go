@@ -238,6 +238,22 @@ func (r *Rollback) Orphans() (count uint64) {
 	return count
 }
 
+// LeastRoom is what Write is sure to need for a keeper. A journal cannot give back what a Write that fails has added to it.
+func (r *Rollback) LeastRoom(id int) (bytes int64) {
+	for kernel, p := range r.kernels {
+		if seat := slices.Index(r.layout.Seats(kernel), id); r.layout.IsKeeper(id) && seat >= 0 && p.Takes[seat] {
+			for _, e := range p.entriesAfter(max(p.stores[seat].Log.Base.Index, p.chosen.Base.Index)) {
+				bytes += int64(len(e.Data))
+			}
+		}
+	}
+	return bytes
+}
+
+func (p *kernelPlan) entriesAfter(index uint64) []*pb.Entry {
+	return p.chosen.Since(index)[:p.End.Index-index]
+}
+
 // Write is R6 for one instance. It returns when all is synced. Different instances may be written at once.
 func (r *Rollback) Write(id int, now int64) (err error) {
 	defer diskio.Catch(&err)
@@ -267,7 +283,7 @@ func (p *kernelPlan) rewrite(seat int) {
 	log := s.Log.Rebased(s.Log.Base) // another goroutine may be reading the one that was chosen
 	if p.Takes[seat] {
 		from := max(log.Base.Index, p.chosen.Base.Index)
-		rest := slices.Clone(p.chosen.Since(from)[:p.End.Index-from])
+		rest := slices.Clone(p.entriesAfter(from))
 		if failpoint.On(failpoint.OnlyTruncate) {
 			rest = slices.DeleteFunc(rest, func(e *pb.Entry) bool { return !log.Holds(wire.Position{Term: e.GetTerm(), Index: e.GetIndex()}) })
 		} else if !failpoint.On(failpoint.RollBackInSameEpoch) {
