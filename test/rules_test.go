@@ -20,7 +20,7 @@ var forbiddenImports = []string{
 // inAnyOrder are the functions that may walk a shelf. Each sorts what it finds, or only mends each record after a load.
 var inAnyOrder = []string{
 	"(*rookery/internal/kernel/fs.slotTable).order", "rookery/internal/kernel/fs.Loaded", "(*rookery/internal/kernel/fs.findName).Serve",
-	"(*rookery/internal/kernel/vm.Memory).objects", "(*rookery/internal/kernel/vm.Loading).Done",
+	"(*rookery/internal/kernel/vm.Memory).objects", "(*rookery/internal/kernel/vm.Loading).Done", "(rookery/internal/kernel/fs.Remains).Strays",
 }
 
 var (

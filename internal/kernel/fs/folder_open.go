@@ -13,6 +13,7 @@ import (
 // descriptor of it. So from then on it is the same file, whatever the host does to its name. spec/opens is the model.
 //
 // A file that the open makes is held from its Create on. Any other costs a round trip to the host, unless it is open already.
+// One that a folder with no server has yet to make or move on the host is opened as it would be in that folder.
 
 func init() { codec.Register((*awaitHeld)(nil)) }
 
@@ -83,9 +84,20 @@ func (r *awaitHeld) Serve(t *node.Task) (any, error) {
 	}
 	err := r.holder.refusal(name)
 	if file := g.files.Look(name); err == abi.ESTALE && file != nil {
+		if g.isAheadOfHost(file) {
+			return nil, nil
+		}
 		if at, beneath := g.nameIn(f, file); beneath {
 			g.doubtPath(n, f, at)
 		}
 	}
 	return nil, err
+}
+
+// isAheadOfHost reports whether a change of a file, or of a directory above it, waits in a folder that is out of reach.
+func (g *gateway) isAheadOfHost(file *hostFile) bool {
+	waits := func(c changeRef) bool { return g.unanswered(c) && !g.folder(c.folder).reachable() }
+	ahead := waits(file.lastChange)
+	g.eachAbove(file.parent(), func(_ node.Name, dir *hostFile) { ahead = ahead || waits(dir.lastChange) })
+	return ahead
 }
