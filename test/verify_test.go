@@ -32,7 +32,7 @@ func TestUpMendsRotBeneathTheCache(t *testing.T) {
 		return len(right) > 2*place
 	})
 	isStored := func() bool {
-		stored, _ := exec.Command("dd", "if="+chunk, "iflag=direct", "bs=2M", "count=1").Output()
+		stored := must(exec.Command("dd", "if="+chunk, "iflag=direct", "bs=2M", "count=1").Output())(t)
 		return string(stored) == string(right[:2*place])
 	}
 	for isStored() { // the journal may have the same bytes

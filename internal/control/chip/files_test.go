@@ -281,10 +281,13 @@ func TestAFolderFromOutsideThatIsTooLargeIsRefused(t *testing.T) {
 
 // The other host answers that it lacks the file, and is gone before its instances can be asked.
 func TestAReplayDoesNotWaitForAHostThatGoesAway(t *testing.T) {
-	chips := rpcServers(t, 2, 1)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
-	chips[0].Hosts[1].Address = l.Addr().String()
+	chips := rpcServers(t, 2, 1, func(c *Chip) {
+		if c.Here == 0 { // before any serves, since all share the list
+			c.Hosts[1].Address = l.Addr().String()
+		}
+	})
 	o := new(rpcServer)
 	o.chip.Store(chips[1])
 	go instance.ServeHost(t.Context(), o, &onceListener{Listener: l})

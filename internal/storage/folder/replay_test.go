@@ -172,7 +172,7 @@ func rebootAmidRandomChanges(t *testing.T, missesSync bool) {
 					versions[c.File.Handle], versions[c.To.Handle] = r.File.Version, r.To.Version
 				}
 				if len(story) == synced && missesSync {
-					ask[foldermsg.Synced](g, foldermsg.Sync{Through: c.Number})
+					g.syncThrough(t, c.Number)
 				}
 				if len(story) <= sent {
 					c.MadeAt, g.number = time.Now().UnixNano(), c.Number
@@ -205,7 +205,7 @@ func TestAReplayBeginsAfterWhatTheLedgerHasSynced(t *testing.T) {
 	create := &foldermsg.Change{Op: foldermsg.Create, File: foldermsg.Target{Path: "d", Handle: 1}, Mode: unix.S_IFDIR | 0o755}
 	m.files["d"] = &modelFile{create: create}
 	g.succeed(create)
-	ask[foldermsg.Synced](g, foldermsg.Sync{Through: create.Number})
+	g.syncThrough(t, create.Number)
 	rename := &foldermsg.Change{Op: foldermsg.Rename, File: m.target("d"), To: m.target("e"), Mode: create.Mode}
 	m.files["e"] = m.files["d"]
 	remove := &foldermsg.Change{Op: foldermsg.Remove, File: m.target("e"), Mode: create.Mode}
@@ -341,4 +341,10 @@ func TestAReplayFindsAFileUnderALinkThatNoChangeNames(t *testing.T) {
 	heardJustNow(write, remove)
 	expect(t, "the problems", g.replay([]*foldermsg.Change{write, remove}), "")
 	expect(t, "the files", g.host("ls; cat d/*"), "d\nold\njob\n")
+}
+
+// syncThrough also checks what the ledger says of that, which replayWithLedger then overwrites.
+func (g *gateway) syncThrough(t *testing.T, change uint64) {
+	ask[foldermsg.Synced](g, foldermsg.Sync{Through: change})
+	expect(t, "the ledger's last sync", g.host(`grep -ho '"Synced":[0-9]*' `+g.ledgers+"/*.log | tail -n 1"), fmt.Sprintf("\"Synced\":%d\n", change))
 }
