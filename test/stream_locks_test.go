@@ -28,3 +28,11 @@ func TestALockOfAStreamNeedsAClient(t *testing.T) {
 	abandon("flock 1; echo ready >&2; " + awaitGo)
 	writing(t, dir+"/log", os.O_APPEND, on(t, chip, "attach", "j")).ends(125, "had a lock")
 }
+
+func TestALockOfAStreamOrdersTheFolder(t *testing.T) {
+	t.Parallel()
+	likeTheHost(t, up(t, 3), `: >lock; printf 1000 >count
+		add='open C, "+<count"; syswrite STDOUT, "\n"; for (1..60) {
+			flock STDIN, 2; sysseek C, 0, 0; sysread C, $n, 4; sysseek C, 0, 0; syswrite C, $n + 1; flock STDIN, 8; select undef, undef, undef, 0.005 }'
+		{ ${job:+$job --dir . --} perl -e "$add" <lock || echo failed >status; } | { read go; perl -e "$add" <lock; }; cat *`)
+}

@@ -123,7 +123,7 @@ func (s *session) pieceOfInput(ctx context.Context, offset, length int64) messag
 
 // inspectInput answers an InspectOutput of stdin. The kernel asks only a client that has the job's file.
 func (s *session) inspectInput(ctx context.Context, m message.InspectOutput) message.OutputState {
-	state := message.OutputState{Stream: m.Stream}
+	state := message.OutputState{Stream: m.Stream, OfLock: m.Lock != nil}
 	if m.Lock != nil {
 		state.Obstacle, state.Errno = s.inputFile.locks.lock(*m.Lock)
 		return state

@@ -228,7 +228,7 @@ func (f *outputFile) withFlags(flags int, use func(*os.File) (int, error)) error
 
 // inspect answers in the job's positions.
 func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
-	state := message.OutputState{Stream: m.Stream}
+	state := message.OutputState{Stream: m.Stream, OfLock: m.Lock != nil}
 	if pair, isPair := w.(*outputPair); isPair {
 		w = pair.writers[m.Stream]
 	}

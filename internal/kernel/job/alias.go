@@ -250,6 +250,14 @@ func (w *orderWait) forFolder(t *node.Task, f *outputFile) error {
 	return w.wait(t)
 }
 
+// forHost waits until the host has the changes to the job's folders.
+func (w *orderWait) forHost(t *node.Task, j *job) error {
+	if !w.begun {
+		w.begin(t.Node, ordering{job: j, shows: len(j.folders) > 0})
+	}
+	return w.wait(t)
+}
+
 // forOutput waits until the client may be asked about an output.
 func (w *orderWait) forOutput(t *node.Task, f *outputFile) error {
 	if !w.begun {

@@ -12,6 +12,7 @@ import (
 )
 
 // The locks of a stream that is a file are questions to the client, so each takes effect after all that was written before it.
+// As with a lock in a folder, the host first gets the job's changes, and the answer waits for the host's.
 //
 // Invariant: no lock is granted while the job has no client. Those that it holds end with their client, and the job has then failed.
 
@@ -31,6 +32,7 @@ type lockedFile interface {
 
 // hostLocks is what the chip knows of the locks that the client holds on one file.
 type hostLocks struct {
+	job *job
 	// owners may have an open file at the client, and releasing counts those that are yet to be closed there.
 	owners    []message.LockOwner
 	releasing int
@@ -39,6 +41,7 @@ type hostLocks struct {
 
 // locking is the state of a call that waits for the client.
 type locking struct {
+	order    orderWait
 	question *inspection
 	grace    grace
 }
@@ -60,6 +63,9 @@ func (h *hostLocks) lock(t *node.Task, c *caps.Call, f lockedFile, l fs.OutsideL
 	case h.releasing > 0: // an earlier close could undo it
 		_ = h.released.Wait(t)
 		return abi.Flock{}, f.wait(t)
+	}
+	if err := call.order.forHost(t, h.job); err != nil {
+		return abi.Flock{}, err
 	}
 	lock := fileLockOf(l)
 	if q := f.askLock(t.Node, lock); q != nil {
@@ -103,6 +109,7 @@ type releasingLocks struct {
 	file     lockedFile
 	locks    *hostLocks
 	owner    message.LockOwner
+	order    orderWait
 	question *inspection
 }
 
@@ -111,6 +118,9 @@ func (r *releasingLocks) Serve(t *node.Task) (any, error) {
 		r.locks.releasing--
 		r.locks.released.WakeAll()
 		return nil, nil
+	}
+	if err := r.order.forHost(t, r.locks.job); err != nil {
+		return nil, err
 	}
 	if q := r.file.askLock(t.Node, message.FileLock{Owner: r.owner, Close: true}); q != nil {
 		r.question = q

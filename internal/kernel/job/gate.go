@@ -131,7 +131,7 @@ func isInput(m any) bool {
 	case message.Data, message.Piece, message.End, message.Signal, message.Size, message.RecallInput, message.InputWaits, message.Measured:
 		return true
 	case message.OutputState:
-		return len(m.Bytes) > 0
+		return len(m.Bytes) > 0 || m.OfLock && m.Errno == 0
 	}
 	return false
 }

@@ -64,7 +64,7 @@ type inputFile struct {
 // openInputFile also returns descriptor 0.
 func openInputFile(n *node.Node, j *job, in *input) (*inputFile, caps.Ticket) {
 	source, file := j.start.Input, j.start.InputFile
-	f := &inputFile{job: j, in: in, source: source, hostLocks: new(hostLocks)}
+	f := &inputFile{job: j, in: in, source: source, hostLocks: &hostLocks{job: j}}
 	in.stat.Mtime = source.Mtime
 	if file.Inode != 0 { // cat, grep and tar refuse to read what they write
 		in.stat.Mode, in.stat.Dev, in.stat.Ino = abi.S_IFIFO|file.Permissions&0o777, fs.HostDevice(file.Device), file.Inode

@@ -73,7 +73,7 @@ func inspectingOf(f *outputFile, c *caps.Call) *inspecting {
 }
 
 func openOutputFile(n *node.Node, j *job, out *output, state message.OutputFile) caps.Ticket {
-	out.file = &outputFile{job: j, out: out, state: state, hostLocks: new(hostLocks)}
+	out.file = &outputFile{job: j, out: out, state: state, hostLocks: &hostLocks{job: j}}
 	out.stat.Mode, out.stat.Mtime = abi.S_IFREG|state.Permissions&0o777, state.Mtime
 	// cat, grep and tar refuse to read what they write, which may also be in a live folder.
 	out.stat.Dev, out.stat.Ino = fs.HostDevice(state.Device), state.Inode

@@ -103,7 +103,8 @@ type OutputState struct {
 	// Syncs says that the output is a file, which a Sync saves. Failure is that of the first write or other Edit that has failed.
 	Syncs   bool
 	Failure abi.Errno
-	// Errno is that of a Lock. With EAGAIN, a test tells of the Obstacle.
+	// OfLock says that it answers a Lock, whose Errno it has. With EAGAIN, a test tells of the Obstacle.
+	OfLock   bool
 	Errno    abi.Errno
 	Obstacle abi.Flock
 }
