@@ -3,7 +3,6 @@ package supervisor
 import (
 	"errors"
 	"fmt"
-	"log"
 	"os"
 	"time"
 
@@ -17,9 +16,7 @@ const troubleLasts = 2 * lastBackoff
 
 // reportTrouble is how the supervisor tells of an instance that never lives to answer for itself.
 func (ps Processes) reportTrouble(what string) {
-	if err := hostfile.Write(ps.Path("processes/trouble"), []byte(what)); err != nil {
-		log.Print(err)
-	}
+	hostfile.Leave(ps.Path("processes/trouble"), []byte(what)) // with no sync, since that may be what fails
 }
 
 func (ps Processes) clearTrouble() error { return hostfile.Remove(ps.Path("processes/trouble")) }
