@@ -227,3 +227,26 @@ CASE(any_seek_of_a_device_gives_zero) {
         CHECK_EQ(lseek(fd, 99, SEEK_SET), 0);
     }
 }
+
+static void *rest_for_ever(void *unused) {
+    for (;;) pause();
+    return unused;
+}
+
+static void *make_a_thread_on(void *cpu) {
+    on_cpu((long)cpu);
+    start_thread(rest_for_ever, 0);
+    return NULL;
+}
+
+CASE(main_thread_is_listed_first) {
+    on_cpu(0);
+    for (int i = 0; i < 8; i++) EXITS(CHILD(0), 0); /* so that another kernel's next id is lower */
+    EXITS(CHILD(0, ({
+        join_thread(start_thread(make_a_thread_on, 1));
+        DIR *dir = opendir("/proc/self/task");
+        int first = 0;
+        while (first == 0) first = atoi(readdir(dir)->d_name);
+        CHECK_EQ(first, getpid());
+    })), 0);
+}

@@ -1,4 +1,4 @@
-/* Fills a quota of 16 blocks with links and with extended attributes, and leaves one empty file. */
+/* Fills a quota of 16 blocks with links, extended attributes and reserved pages, and leaves one empty file. */
 #include "../../guest/base.h"
 
 #include <sys/xattr.h>
@@ -11,10 +11,16 @@ int main(void) {
         on_cpu(0);
         OK(close(OK(creat("file", 0644))));
         on_cpu(cpu);
+        int log = OK(creat("log", 0644));
+        OK(fallocate(log, FALLOC_FL_KEEP_SIZE, 0, 15 * PAGE));
+        OK(write(log, "line", 4));
+        OK(ftruncate(log, cpu));
+        OK(close(log)), OK(unlink("log"));
         char name[] = "a";
         for (; *name < 'a' + 15; ++*name) OK(link("file", name));
         CHECK_ERR(link("file", name), ENOSPC);
         CHECK_ERR(link("file", "a"), EEXIST);
+        CHECK_ERR(truncate("file", 2 * PAGE), ENOSPC);
         CHECK_ERR(setxattr("file", "user.a", value, 1, 0), ENOSPC);
         while (--*name >= 'a') OK(unlink(name));
         CHECK_ERR(setxattr("file", "user.a", value, 15 * PAGE, 0), ENOSPC);

@@ -96,6 +96,7 @@ type inode struct {
 
 	opens   int32    // on this kernel
 	volume  uint32   // the Number of its named volume, or 0 (quota.go)
+	charged int64    // against that
 	users   node.Set // other kernels that have it open, and may have no grant
 	shownTo node.Set // of a file of the base, which has no users: the kernels that were told of its object
 	writers node.Set // other kernels that may have it open for writing (busy.go)
@@ -222,9 +223,7 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 	case len(in.line.Holders()) > 0:
 		n.Spawn(&update{File: Ref{Inode: name}, Edit: dropAllLinks{}})
 	default:
-		if in.volume != 0 {
-			in.charge(n, -in.weight())
-		}
+		in.charge(n, -in.charged)
 		if in.object != nil {
 			in.object.Destroy()
 		}

@@ -163,11 +163,12 @@ func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error)
 
 // placeComputed gives the names of a computed directory their positions, and returns those that follow one. Names that come and go
 // are numbers, such as of processes and descriptors. Each has a position of its own, so a listing can go on whatever has changed.
+// A Provider may put one of those among the others, which come first, by giving it any Position.
 func placeComputed(names []Listed, after uint64) []Listed {
 	const firstNumbered = 1 << 24
 	others := uint64(0)
 	for i := range names {
-		if number, err := strconv.ParseUint(names[i].Name, 10, 31); err == nil {
+		if number, err := strconv.ParseUint(names[i].Name, 10, 31); err == nil && names[i].Position == 0 {
 			names[i].Position = firstNumbered + number
 		} else {
 			names[i].Position, others = firstChild+others, others+1

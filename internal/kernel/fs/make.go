@@ -116,7 +116,7 @@ func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	if err != node.ErrWait && (err != nil || old.exists()) {
 		made := p.madeFile()
 		if in := s.inodes.Look(made.Inode); in != nil {
-			in.charge(n, -quotaWeight(0))
+			in.charge(n, -in.charged)
 		}
 		s.inodes.Delete(made.Inode)
 		countOpen(n, &made, -1)

@@ -37,7 +37,7 @@ func quotaWeight(size int64) int64 {
 	return max(1, (size+abi.BlockSize-1)/abi.BlockSize) * abi.BlockSize
 }
 
-// weight is what the file counts for. Only applyWithinQuota changes that.
+// weight is what the file counts for. An edit may lessen that before it is applied, so the inode keeps what it has been charged.
 func (in *inode) weight() int64 {
 	size := in.Size
 	if in.object != nil {
@@ -81,6 +81,7 @@ func (in *inode) charge(n *node.Node, bytes int64) {
 	if in.volume == 0 {
 		return
 	}
+	in.charged += bytes
 	if a := volumePart.Of(n).accounts[in.volume]; a != nil {
 		a.used += bytes
 	}
@@ -88,14 +89,13 @@ func (in *inode) charge(n *node.Node, bytes int64) {
 
 // applyWithinQuota is Edit.apply for a file of a named volume.
 func (in *inode) applyWithinQuota(t *node.Task, e Edit) (any, error) {
-	before := in.weight()
 	if end := in.endOf(e); end <= MaxSize { // or else the edit refuses
-		if err := awaitCredit(t, in.volume, quotaWeight(end)-before); err != nil {
+		if err := awaitCredit(t, in.volume, quotaWeight(end)+in.recordsWeight(in.Links, in.xattrs.size())-in.charged); err != nil {
 			return nil, err
 		}
 	}
 	answer, err := e.apply(t, in)
-	in.charge(t.Node, in.weight()-before)
+	in.charge(t.Node, in.weight()-in.charged)
 	return answer, err
 }
 

@@ -323,7 +323,9 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 	case f.kind == threads:
 		d, err := describe(t, q, f.pid)
 		for _, tid := range d.Threads {
-			add(strconv.Itoa(int(tid)), processFile{pid: f.pid, index: tid})
+			if add(strconv.Itoa(int(tid)), processFile{pid: f.pid, index: tid}); tid == f.pid {
+				names[len(names)-1].Position = 1 // the main thread comes first
+			}
 		}
 		return names, err
 	default:
