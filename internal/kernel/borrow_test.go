@@ -11,6 +11,8 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
@@ -78,6 +80,21 @@ func TestOnlyKillsThatHappenAreReported(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAMemoryLimitNeedsNoKernelThatTheJobHasLeft(t *testing.T) {
+	t.Parallel()
+	s := stageJob(t, compile(t, "testdata/leaver.c"), 1<<30, message.Start{Args: []string{"/guest"}, Memory: 6 << 20})
+	for step := range 500 {
+		if step == 100 {
+			s.Held[nodetest.Link{From: 0, To: 3}] = true
+		}
+		s.pass(10 * node.Millisecond)
+		s.Settle()
+	}
+	if s.exited == nil || *s.exited != (message.Exited{}) {
+		t.Fatalf("the guest ended with %+v", s.exited)
+	}
 }
 
 func countKills(chip *sim.Chip, job message.Start) (kills int, notes []string, _ error) {

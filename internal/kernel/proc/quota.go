@@ -196,7 +196,9 @@ func (l *ledger) note(n *node.Node, kernel node.ID, now usage) {
 	if l.isOutgrown() {
 		l.parkOn(n, kernel)
 	}
-	l.kernels.Add(kernel)
+	if l.kernels.Add(kernel); now.Bytes == 0 { // the job has left, and must not wait for that kernel again
+		l.kernels.Remove(kernel)
+	}
 	if l.bound > l.quota.Memory && !l.inspecting {
 		l.inspecting = true
 		n.Spawn(&inspection{ledger: l})

@@ -23,6 +23,8 @@ type pageLine struct {
 	passers    node.Set
 	// A request to sleep that was made with a copy older than soundFrom may have missed its wake (futex.go).
 	soundFrom uint64
+	// trims is how many had begun at its last transition (trim.go).
+	trims uint64
 }
 
 // lineState is what a page's home knows of its copies. Only enter changes it. spec/pages checks what that asserts.
@@ -81,7 +83,7 @@ func (o *Object) enter(index uint64, p *page, next lineState) {
 			index, o.id, line.state, next, line.Holders(), line.passers, p.mode))
 	}
 	wasAway := line.exclusive()
-	line.state = next
+	line.state, line.trims = next, o.memory.fileLines.trims
 	if line.exclusive() != wasAway {
 		o.noteAway(index, !wasAway)
 	}
