@@ -46,9 +46,8 @@ func TestATrimLeavesAReaderThatHasBeenGrantedThePageAgain(t *testing.T) {
 	}
 	delete(r.Held, slow)
 	r.finish(again)
-	Of(r.Nodes[1]).Idle()
-	r.Settle()
 	r.finish(r.store(0, addr, 8))
+	Of(r.Nodes[0]).Idle() // which ends its hold on the page
 	load := r.loadByte(1, addr)
 	if r.finish(load); load.Answer != byte(8) {
 		t.Errorf("after a store of 8, the reader has %v", load.Answer)
