@@ -6,7 +6,7 @@
 
 **Cause.** Neither record was part of a kernel's overhead.
 
-**Fix.** A cut replaces the last unless a mapping may have seen that, and what is left is counted. A tracer's record counts as a zombie does, against the tracer.
+**Fix.** A cut replaces the last unless a mapping may have seen that, and what is left is counted. A tracer's record counts as a zombie does, against the tracer, and at once. A first version counted it only between windows, and one seed made all 8,000 unkilled.
 
 **Test.** `TestAHistoryOfCutsGrowsOnlyWhileItIsReadAndIsCounted`, and `TestEndedTraceesCountAgainstTheirTracer`, which failed before.
 

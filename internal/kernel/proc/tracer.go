@@ -8,6 +8,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 // ptrace, at the tracer's home. That has a record of each tracee, so that wait needs to ask nobody, and every request goes
@@ -53,6 +54,7 @@ func (p *Process) addTracee(tid PID) {
 	}
 	if p.tracee(tid) == nil {
 		p.table.tracees++
+		vm.Of(p.table.node).AddOverhead(threadOverhead) // one window has time for thousands
 	} else {
 		p.tracees.reports = remove(p.tracees.reports, tid)
 	}

@@ -146,6 +146,22 @@ func (m *Memory) storeOldest(q *coolingQueue) int {
 	return b.freed
 }
 
+// dropThawed frees up to so many frames of mapped files whose bytes are stored already, and returns how many. It needs no room on the disk.
+func (m *Memory) dropThawed(most int) int {
+	b := m.beginChunk(most)
+	b.thawedOnly = true
+	for _, e := range slices.Clone(m.cooling.mapped.entries) {
+		if o := m.fileOf(e); o != nil && o.HasStored() && !b.isFull() {
+			o.touch()
+			o.cursor = 0
+			b.take(o)
+			o.cursor = 0
+		}
+	}
+	b.finish(m)
+	return b.freed
+}
+
 // cool stores what written files may not keep.
 type cool struct{}
 
@@ -163,10 +179,14 @@ func (m *Memory) StoreFiles(bytes uint64) bool {
 	// A thread that has faulted must get to use its pages. Mapped files keep a few, and a program has a moment to run.
 	const leastMapped, programGrace = 256, node.Second
 	c, freed := &m.cooling, 0
-	for !m.DiskIsFull() && uint64(freed)*PageSize < bytes {
+	mayTakeMapped := func() bool { return c.mapped.frames > leastMapped && m.node.Now() >= c.programThawedAt+programGrace }
+	if m.DiskIsFull() {
+		return mayTakeMapped() && m.dropThawed(min(c.mapped.frames-leastMapped, int(bytes/PageSize)+leastMapped)) > 0
+	}
+	for uint64(freed)*PageSize < bytes {
 		if c.written.files > 0 {
 			freed += m.storeOldest(&c.written)
-		} else if c.mapped.frames > leastMapped && m.node.Now() >= c.programThawedAt+programGrace {
+		} else if mayTakeMapped() {
 			freed += m.storeOldest(&c.mapped)
 		} else {
 			break

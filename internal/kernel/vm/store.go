@@ -101,6 +101,8 @@ func (o *Object) forget(gone extents) {
 type batchOfPages struct {
 	*chunkfile.Builder
 	most int
+	// thawedOnly says that it takes no page that would have to be written.
+	thawedOnly bool
 	// files have the pages so far, in added.
 	files []*Object
 	added []extents
@@ -130,6 +132,9 @@ func (b *batchOfPages) take(o *Object) (ended bool) {
 			continue
 		}
 		if bytes := p.frame.page(); !o.readStored(index, &was) || was != *bytes {
+			if b.thawedOnly {
+				continue
+			}
 			added.add(extent{index, b.Number, uint16(b.Len()), 1})
 			b.Add(bytes)
 		}
