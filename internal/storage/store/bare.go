@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"path"
 	"strconv"
 	"strings"
 
@@ -10,11 +11,16 @@ import (
 )
 
 // NameMachine writes the files by which programs learn the names of the machine. An image has none, or those of the
-// machine that made it, since a container's runtime provides them.
+// machine that made it, since a container's runtime provides them. One whose /etc cannot be a directory is left as it is.
 func (d *Draft) NameMachine() error {
 	etc, err := d.Resolve("etc") // it may be a link
 	if err != nil {
-		return err
+		return nil
+	}
+	for dir := etc; dir != "." && dir != ""; dir = path.Dir(dir) {
+		if e, exists := d.Get(dir); exists && e.Mode.Type() != image.Dir {
+			return nil
+		}
 	}
 	return cmp.Or(
 		d.AddText(etc+"/hosts", "127.0.0.1\tlocalhost rookery\n::1\tlocalhost ip6-localhost ip6-loopback\n", 0o644),
