@@ -29,6 +29,8 @@ func TestAMountGoesWithTheDirectoryThatTheHostMoves(t *testing.T) {
 			sh.do("cat src/a")
 			onHost(t, dir, "mv src "+to+"; mkdir src; echo new >src/a")
 			expect(t, "the files", sh.do("fails tee "+to+"/a </dev/null 2>/dev/null; cat src/a "+to+"/a"), "new\nprecious\n")
+			expect(t, "its path", sh.do("cd -P "+to+"; /bin/pwd -P; : >../beside"), dir+"/"+to+"\n")
+			onHost(t, dir, "test -e "+to+"/../beside")
 			sh.exits(0)
 		}
 	})

@@ -18,14 +18,17 @@ func TestAWatchIsToldWhatTheHostDoesToNames(t *testing.T) {
 		watched string
 		steps   []string
 	}{
-		"a file is replaced":        {"src/f", []string{"mv new src/f"}},
-		"a file is removed":         {"src/f", []string{"rm src/f"}},
-		"a file is made anew":       {"src", []string{"ln src/f keep; rm src/f; echo 2 >src/f"}},
-		"a link is made":            {"src", []string{"ln src/f src/g"}},
-		"a log is rotated":          {"src/f", []string{"mv src/f src/g; echo 2 >src/f", "echo 3 >>src/g"}},
-		"a file changes places":     {"src other", []string{"mv src/f other/g"}},
-		"a directory is renamed":    {"src src/sub", []string{"mv src/sub src/sub2", "mkdir src/sub2/new"}},
-		"a directory is moved away": {"src/sub", []string{"mv src/sub src/moved", "mkdir src/moved/new"}},
+		"a file is replaced":               {"src/f", []string{"mv new src/f"}},
+		"a file is removed":                {"src/f", []string{"rm src/f"}},
+		"a file is made anew":              {"src", []string{"ln src/f keep; rm src/f; echo 2 >src/f"}},
+		"a file is saved by vim":           {"src/f", []string{"mv src/f src/f~; echo 2 >src/f; rm src/f~"}},
+		"a directory is moved and removed": {"src/sub", []string{"mv src/sub src/t; rmdir src/t"}},
+		"a new file is linked":             {"src", []string{"echo 2 >src/n; ln src/n far"}},
+		"a link is made":                   {"src", []string{"ln src/f src/g"}},
+		"a log is rotated":                 {"src/f", []string{"mv src/f src/g; echo 2 >src/f", "echo 3 >>src/g"}},
+		"a file changes places":            {"src other", []string{"mv src/f other/g"}},
+		"a directory is renamed":           {"src src/sub", []string{"mv src/sub src/sub2", "mkdir src/sub2/new"}},
+		"a directory is moved away":        {"src/sub", []string{"mv src/sub src/moved", "mkdir src/moved/new"}},
 	} {
 		play := func(t *testing.T, dir string, watcher *exec.Cmd, due [][]string) (told [][]string) {
 			watcher.Args, watcher.Dir = append(watcher.Args, strings.Fields(c.watched)...), dir

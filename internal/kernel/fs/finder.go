@@ -25,6 +25,9 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 		if c.Root != nil && dir == *c.Root {
 			return directory(dir), nil
 		}
+		if mount := c.Mounts.withTop(dir); mount != nil {
+			return mount.whereNow(t, &f.ask)
+		}
 		if up, ok := s.mountPoint(n, c.Mounts, dir); ok {
 			return up, nil
 		}

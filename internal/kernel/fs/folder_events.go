@@ -55,12 +55,8 @@ func (g *gateway) narrate(all []*transition) []event {
 		}
 	}
 	lose := func(c *transition) {
-		if !c.old.isDir() {
-			tale.toFile(c.old, abi.IN_ATTRIB)
-		}
-		if losses[c.old.Inode]++; c.old.isDir() || losses[c.old.Inode] >= c.links {
-			tale.toFile(c.old, abi.IN_DELETE_SELF)
-		}
+		losses[c.old.Inode]++
+		tale.lose(c.old, losses[c.old.Inode] >= c.links)
 	}
 	for _, c := range all {
 		if c.old.exists() && !c.movesOld() && !c.overwrites() {
@@ -93,6 +89,16 @@ func (c *transition) overwrites() bool {
 	return c.old.exists() && c.now.exists() && !c.movesOld() && c.story&foldermsg.Removed == 0 && (c.moved || c.story&foldermsg.MovedIn != 0)
 }
 
+// lose tells a file that it has a link less.
+func (tale *narration) lose(e Entry, last bool) {
+	if !e.isDir() {
+		tale.toFile(e, abi.IN_ATTRIB)
+	}
+	if e.isDir() || last {
+		tale.toFile(e, abi.IN_DELETE_SELF)
+	}
+}
+
 // move tells of the move of old, if any, after the one that has made room for it.
 func (tale *narration) move(c *transition) {
 	var chain []*transition
@@ -113,7 +119,7 @@ func (tale *narration) create(c *transition, file *hostFile) {
 	if isLink {
 		tale.toFile(c.now, abi.IN_ATTRIB)
 	}
-	if tale.toDirectory(c.at, c.now, abi.IN_CREATE); c.now.Type == abi.S_IFREG && !isLink {
+	if tale.toDirectory(c.at, c.now, abi.IN_CREATE); c.now.Type == abi.S_IFREG && (!isLink || c.story&foldermsg.WrittenThere != 0) {
 		tale.toDirectory(c.at, c.now, abi.IN_MODIFY)
 		tale.toDirectory(c.at, c.now, abi.IN_CLOSE_WRITE)
 	}

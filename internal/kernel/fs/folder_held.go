@@ -293,14 +293,26 @@ func (r *tracer) Serve(t *node.Task) (any, error) {
 	}
 	switch file := g.files.Look(r.file); {
 	case !r.follows || file == nil || file.released:
+	case len(file.names) == 0:
+		r.giveUp(t.Node, g, file)
 	case file.directory != nil:
 		g.list(t.Node, r.folder, r.file, true) // so that its server watches it again
-	case len(file.names) == 0:
-		g.tellNameless(t.Node, r.folder, r.file)
 	}
 	r.folder.tracing--
 	g.changed.WakeAll()
 	return nil, nil
+}
+
+// giveUp ends the watches of a file that has no name in the folder, unless it has one elsewhere and its server holds it.
+func (r *tracer) giveUp(n *node.Node, g *gateway, file *hostFile) {
+	if found, _ := r.question.answer.(foldermsg.Located); found.Stat.Links == 0 {
+		var tale narration
+		tale.lose(file.entry(r.file), true)
+		tellWatchers(n, tale.events)
+	}
+	if file.directory == nil {
+		g.tellNameless(n, r.folder, r.file)
+	}
 }
 
 func (r *tracer) step(t *node.Task, g *gateway) error {

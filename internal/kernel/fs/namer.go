@@ -107,6 +107,9 @@ func (s *state) knownPath(n *node.Node, table *Mounts, dir Ref, name string) str
 }
 
 func (s *state) knownParent(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
+	if mount := table.withTop(dir); mount != nil && mount.Point != (node.Name{}) {
+		dir = mount.point()
+	}
 	if up, ok := s.mountPoint(n, table, dir); ok || dir.Volume.computed() {
 		return up, ok
 	}

@@ -69,15 +69,35 @@ func (m *Mounts) onPoint(dir Node) Node {
 // hasMovedFrom reports whether the host has moved the mount at a name to another. It may return ErrWait.
 func (m *Mounts) hasMovedFrom(t *node.Task, ask *node.Ask, dir Ref, name string) (bool, error) {
 	mount := m.List[slices.IndexFunc(m.List, func(mount Mount) bool { return mount.Name == name && mount.Dir == dir })]
-	if mount.Point == (node.Name{}) {
-		return false, nil
+	up, err := mount.whereNow(t, ask)
+	return err == nil && (up.Ref != dir || up.Target != name), err
+}
+
+// whereNow returns the ".." of a mount's top, or ErrWait. One whose point has been removed, or has left the folder, is at its first name.
+func (mount *Mount) whereNow(t *node.Task, ask *node.Ask) (Node, error) {
+	if mount.Point != (node.Name{}) {
+		up, err := part.Of(t.Node).lookupWritable(t, ask, mount.point(), "..", wantName)
+		if err == node.ErrWait || err == nil && up.exists() {
+			return mount.Dir.Volume.node(up), err
+		}
 	}
-	up, err := part.Of(t.Node).lookupWritable(t, ask, Ref{dir.Volume, mount.Point}, "..", wantName)
-	if err == node.ErrWait {
-		return false, err
+	return mount.firstPlace(), nil
+}
+
+func (mount *Mount) point() Ref { return Ref{mount.Dir.Volume, mount.Point} }
+
+func (mount *Mount) firstPlace() Node {
+	return Node{Ref: mount.Dir, Type: abi.S_IFDIR, Target: mount.Name}
+}
+
+// withTop returns nil if a directory is not mounted.
+func (m *Mounts) withTop(top Ref) *Mount {
+	for i := range m.all() {
+		if m.List[i].Top == top {
+			return &m.List[i]
+		}
 	}
-	// One that has been removed, or has left the folder, keeps its name covered.
-	return err == nil && up.exists() && (up.Inode != dir.Inode || up.Target != name), nil
+	return nil
 }
 
 // covers is asked at every name of every walk, so for a plain job it is one comparison.
@@ -88,20 +108,16 @@ func (m *Mounts) isRoot(dir Ref) bool { return dir.isRoot() || m != nil && dir =
 
 // above returns the ".." of a directory, if that is mounted.
 func (m *Mounts) above(top Ref) (Node, bool) {
-	for i := range m.all() {
-		if mount := &m.List[i]; mount.Top == top {
-			return Node{Ref: mount.Dir, Type: abi.S_IFDIR, Target: mount.Name}, true
-		}
+	if mount := m.withTop(top); mount != nil {
+		return mount.firstPlace(), true
 	}
 	return Node{}, false
 }
 
 // pathOf returns where the job asked for a directory to be mounted, if it did.
 func (m *Mounts) pathOf(top Ref) string {
-	for i := range m.all() {
-		if mount := &m.List[i]; mount.Top == top {
-			return mount.Path
-		}
+	if mount := m.withTop(top); mount != nil {
+		return mount.Path
 	}
 	return ""
 }

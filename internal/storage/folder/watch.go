@@ -188,10 +188,14 @@ func (w *watcher) peek() (events []event, overflowed bool) {
 
 // continued keeps how a name first lost a file, and how it last got one.
 func continued(story, next foldermsg.Story) foldermsg.Story {
-	return cmp.Or(story&^foldermsg.MovedIn, next&^foldermsg.MovedIn) | next&foldermsg.MovedIn
+	const losses = foldermsg.MovedOut | foldermsg.Removed
+	if next == foldermsg.WrittenThere {
+		return story | next
+	}
+	return cmp.Or(story&losses, next&losses) | next&^losses
 }
 
-// storyOf is for an event of a directory's watch. It reports false if that has changed no name.
+// storyOf is for an event of a directory's watch. It reports false if that adds nothing to a story.
 func storyOf(mask uint32) (foldermsg.Story, bool) {
 	switch {
 	case mask&unix.IN_MOVED_FROM != 0:
@@ -200,6 +204,8 @@ func storyOf(mask uint32) (foldermsg.Story, bool) {
 		return foldermsg.Removed, true
 	case mask&unix.IN_MOVED_TO != 0:
 		return foldermsg.MovedIn, true
+	case mask&(unix.IN_MODIFY|unix.IN_CLOSE_WRITE) != 0:
+		return foldermsg.WrittenThere, true
 	}
 	return 0, mask&unix.IN_CREATE != 0
 }

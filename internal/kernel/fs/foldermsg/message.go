@@ -152,7 +152,7 @@ type Listing struct {
 	Whole   bool
 	Entries []Entry // sorted by name
 	Gone    []string
-	// Stories has those of its names that the server has seen removed or moved.
+	// Stories has those of its names that the server has seen removed, moved or written.
 	Stories map[string]Story
 	// More says that the next message is a Listing with more Entries or Gone of this one.
 	More bool
@@ -169,6 +169,8 @@ const (
 	Removed
 	// MovedIn says that a rename has brought the one that it has.
 	MovedIn
+	// WrittenThere says that a file has been written by this name, which therefore is no mere link.
+	WrittenThere
 )
 
 // Restless comes unasked, and replaces the last. The host has changed these directories since they were looked at, and what follows

@@ -1,0 +1,15 @@
+# ai2: a moved mount kept its old parent
+
+**Found by** a model that tried to break the fixes of live folders, before their release.
+
+**Showed** With `--mount src:ro`, the host did `mv src lib/`. A job in `lib/src` wrote `../f`, and overwrote `./f` with status 0.
+
+**Cause** The fix of [s16](s16-read-only-mount-is-writable-after-a-move.md) moved the way into a mount, and not the way out.
+
+**Fix** One function, `whereNow`, says where a mount is, for both ways and so for `getcwd`.
+
+**Left** `rmdir` and `rename` give `EBUSY` at the mount's first name, and not at its new one. If the host removes the moved directory, the mount covers its first name again.
+
+**Tests** `TestAMountGoesWithTheDirectoryThatTheHostMoves`.
+
+**Cost** None.
