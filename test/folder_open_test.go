@@ -106,3 +106,30 @@ func TestAnOpenFileThatHasLeftItsFolderIsStillTheHosts(t *testing.T) {
 	}
 	onAllMachines(t, subtests(tests))
 }
+
+func TestAnOpenFileThatMovesWhileThereIsNoServerIsFoundAgain(t *testing.T) {
+	t.Parallel()
+	m, dir := remoteMachine(t), folderWith(t, "mkdir old; echo 1 >log; : >lock")
+	locked := must(os.Open(dir + "/lock"))(t)
+	defer locked.Close()
+	must(0, unix.Flock(int(locked.Fd()), unix.LOCK_EX))(t)
+	job := m.leave(t, dir, "exec 4>>log 5<lock", "echo 2 >&4; { flock -n 5 || echo busy; } >/tmp/tried & until grep -qs '(flock) [SD]' /proc/*/stat; do :; done")
+	onHost(t, dir, "mv log lock old; echo other >log")
+	job.run()
+	m.attach(job.shell)
+	job.do("wait; cp /tmp/tried .")
+	job.exits(0)
+	expect(t, "the logs and the lock", onHost(t, dir, "cat old/log log tried"), "1\n2\nother\nbusy\n")
+}
+
+func TestAnOpenFileIsFollowedWhenAJobOfAnotherFolderMovesItsDirectory(t *testing.T) {
+	t.Parallel()
+	m, dir := localMachine(t), folderWith(t, "mkdir -p w/d w/e; echo old >w/d/f")
+	sh := m.shell(t, "--dir", dir)
+	sh.enter("exec 4<w/d/f\n")
+	expect(t, "the file", sh.do("cat <&4"), "old\n")
+	m.job(t, "mv d e", "--dir", dir+"/w").ends(0)
+	onHost(t, dir, "echo new >>w/e/d/f")
+	expect(t, "the rest of it", sh.do("cat <&4"), "new\n")
+	sh.exits(0)
+}

@@ -18,6 +18,9 @@ import (
 
 // changeBytes makes a Write, Append, Truncate or Punch.
 func (a *attempt) changeBytes() error {
+	if a.Op == foldermsg.Append && a.replay == nil { // any other change of another file is a conflict
+		a.regain(a.File)
+	}
 	p, err := a.locate(a.File.Path)
 	defer p.close()
 	fd, held := a.handles.get(a.File.Handle)

@@ -60,3 +60,26 @@ func TestAFileThatNoServerHeldIsSearchedFor(t *testing.T) {
 	expect(t, "the path", g.locate(foldermsg.Locate{File: moved.Handle, ID: moved.Seen.ID}).Path, "d/e/c")
 	expect(t, "the error", g.locate(foldermsg.Locate{File: removed.Handle, ID: removed.Seen.ID}).Errno, abi.ESTALE)
 }
+
+// It is not parallel, since it leaves other tests no room.
+func TestAllServersOfAProcessShareItsDescriptors(t *testing.T) {
+	f, err := systems{}.open(unix.AT_FDCWD, t.TempDir())
+	expect(t, "the error", err, nil)
+	defer f.close()
+	var first, second handles
+	defer first.close()
+	defer second.close()
+	others := int64(descriptorLimit()/2) - heldFiles.Load() - 2*int64(descriptorShare())
+	heldFiles.Add(others)
+	defer heldFiles.Add(-others)
+	next := foldermsg.Handle(descriptorShare())
+	for handle := range next + 1 {
+		expect(t, "an open that fits", first.hold(handle, f, false), nil)
+	}
+	for handle := range next {
+		expect(t, "one within another folder's own share", second.hold(handle, f, false), nil)
+	}
+	expect(t, "one beyond that", second.hold(next, f, false), error(unix.ENFILE))
+	first.close()
+	expect(t, "that one, once there is room", second.hold(next, f, false), nil)
+}

@@ -25,6 +25,8 @@ type handles struct {
 	open map[foldermsg.Handle]*heldFile
 	// mapped counts those of open that guests have mapped.
 	mapped map[foldermsg.FileID]int
+	// sought are those that regain has searched for in vain.
+	sought map[foldermsg.Handle]bool
 	// These are as in departed.go.
 	reported generations[foldermsg.FileID]
 	agedAt   time.Time
@@ -54,6 +56,7 @@ func (h *handles) close() {
 	}
 	h.generations.close()
 	h.reported.close()
+	h.sought = nil
 }
 
 // generations has two of descriptors, and closes the older one when the newer is full.

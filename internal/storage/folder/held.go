@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -34,9 +35,16 @@ func (s *server) hold(m foldermsg.Hold) {
 	s.sendLater(answer)
 }
 
-// checkRoom fails as Linux does when its table of open files is full.
+// heldFiles counts those of all servers of this process.
+var heldFiles atomic.Int64
+
+// checkRoom fails as Linux does when its table of open files is full. Some room is kept for folders that have few.
 func (h *handles) checkRoom() error {
-	if len(h.open) >= descriptorLimit()/2 {
+	most := descriptorLimit() / 2
+	if len(h.open) < descriptorShare() {
+		most += descriptorLimit() / 8
+	}
+	if heldFiles.Load() >= int64(most) {
 		return unix.ENFILE
 	}
 	return nil
@@ -54,6 +62,7 @@ func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 	if err != nil {
 		return err
 	}
+	heldFiles.Add(1)
 	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped}
 	if mapped {
 		h.mapped[f.id]++
@@ -68,6 +77,7 @@ func (h *handles) release(handle foldermsg.Handle) {
 	}
 	unix.Close(f.fd)
 	delete(h.open, handle)
+	heldFiles.Add(-1)
 	if !f.mapped {
 		return
 	}

@@ -25,6 +25,31 @@ func (s *server) search(m foldermsg.Locate) string {
 	return ""
 }
 
+// regain keeps a descriptor of a file that an earlier server may have held, and that the host has moved since. It is for what has
+// waited for this server, and so comes before the gateway has traced the file. A copy of the folder has no such file.
+func (s *server) regain(t foldermsg.Target) {
+	h, id := &s.handles, s.expected(t).ID
+	if s.ledger.term <= 1 || s.top.id != s.folder.Top || t.Path == "" || id == (foldermsg.FileID{}) || h.sought[t.Handle] {
+		return
+	}
+	if f, _, err := s.find(t); err != unix.ESTALE {
+		f.close()
+		return
+	}
+	if h.sought == nil {
+		h.sought = map[foldermsg.Handle]bool{}
+	}
+	p, err := s.locate(s.search(foldermsg.Locate{ID: id, Near: path.Dir(t.Path)}))
+	defer p.close()
+	if h.sought[t.Handle] = err != nil; !s.isExpected(t, p.found) || s.guard.checkChange(p.dir, p.name, p.found) != nil {
+		return
+	}
+	if f, err := s.open(p); err == nil {
+		h.keep(t.Handle, f)
+		f.close()
+	}
+}
+
 // searchIn searches one directory, and returns the paths of those in it.
 func (s *server) searchIn(at string, m foldermsg.Locate) (found string, below []string) {
 	dir, err := s.openDir(at)

@@ -58,3 +58,16 @@ func TestAWriteThroughANewLinkOutsideTheFolderIsSeen(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriteThroughALinkThatHasGoneIsSeen(t *testing.T) {
+	g := serving(t, "echo 1 >a; ln a ../b")
+	other, err := os.OpenFile(g.dir+"/../b", os.O_WRONLY|os.O_APPEND, 0)
+	g.check(err)
+	defer other.Close()
+	g.host("rm ../b")
+	g.list(".")
+	g.news()
+	_, err = other.WriteString("2\n")
+	g.check(err)
+	expect(t, "the news", g.news(), "a")
+}
