@@ -4,9 +4,9 @@
 
 **Showed** A job with `--dir .` had `w/d/f` open, and one with `--dir w` did `mv d e`. The first missed the host's later writes, with status 0.
 
-**Cause** The first job's server had not listed `e`, and said so. The gateway ignored that, since it knew the new name from the other folder.
+**Cause** The first job's server had not listed `e`, so it lost `d`, but still took the file for one that listings tell of. The gateway saw no need to trace it, since it knew the new name from the other folder.
 
-**Fix** A held file is traced whenever its server has not told its name, so that server lists the way to it.
+**Fix** A held file is traced whenever its server has not told its name or has lost its directory, so that server lists the way to it. The gateway's half alone was tried first, and the test still failed.
 
 **Tests** `TestAnOpenFileIsFollowedWhenAJobOfAnotherFolderMovesItsDirectory`.
 

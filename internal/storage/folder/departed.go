@@ -71,7 +71,7 @@ func (s *server) reportNameless(ctx context.Context) error {
 		was, f := *held, file{held.fd, st}
 		path, at := s.presentPath(f)
 		d := s.reliedOn()[at.dir]
-		held.version, held.removed, held.nameless = st.version, st.links == 0, d == nil || d.told[at.name].id != s.chipID(st)
+		held.version, held.removed, held.nameless = st.version, st.links == 0, d == nil || d.lost || d.told[at.name].id != s.chipID(st)
 		if st.links == 0 && held.users != foldermsg.NoUsers {
 			held.users = cmp.Or(s.usersOf(handle, f, !was.removed), held.users)
 		}
