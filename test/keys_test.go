@@ -3,6 +3,7 @@ package test
 import (
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	control "rookery/internal/control/chip"
@@ -34,7 +35,9 @@ func TestARevokedKeyOpensNoHostThatIsCutOff(t *testing.T) {
 	c.stop(1)
 	// The two may have gone on behind a firewall, and revoked the key. The third cannot tell.
 	must(0, control.OutlastKeyLeases(within(t, 1)))(t)
-	begin(t, ann("status")).ends(125, "cannot connect")
+	if said := run(t, ann("status")); !strings.Contains(said, "instance 2: host h2: no kernel answers") {
+		t.Errorf("the user is told:\n%s", said)
+	}
 }
 
 func TestARevokeEndsConnectionsWhileTheRegistrarIsBlocked(t *testing.T) {

@@ -12,3 +12,5 @@ A host also ends a key's connections once its store has recorded the revocation 
 **Test.** `TestARevokedKeyOpensNoHostThatIsCutOff` and `TestARevokeEndsConnectionsWhileTheRegistrarIsBlocked` in test.
 
 **Cost.** A user's RPCs cost up to one attachment a second on each host. `user revoke` takes 1.1 s longer. While no kernel runs, only the administrator gets a status.
+
+**A wrong first try.** The greeting needed the lease too, so a user's new job failed during an outage where it had waited. A model that tested the fix found that (am3). The greeting is now exempt.

@@ -58,20 +58,28 @@ func (o *rpcServer) isFor(identity string) bool {
 }
 
 // Answer implements instance.RPCServer.
-func (o *rpcServer) Answer(ctx context.Context, conn net.Conn) { o.answer(ctx, conn, false) }
+func (o *rpcServer) Answer(ctx context.Context, conn net.Conn) { o.answer(ctx, conn, nil) }
 
-func (o *rpcServer) answer(ctx context.Context, conn net.Conn, toUser bool) {
+// answer is given no pass for the administrator.
+func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *instance.Pass) {
 	var e rpc
 	var answer outcome
 	decoder := json.NewDecoder(conn)
 	err := decoder.Decode(&e)
+	if err == nil && user != nil && e.Verb != greet {
+		if doubt := user.Confirm(); doubt != nil && e.Verb == send { // which has no outcome
+			return
+		} else if doubt != nil {
+			err = unreachableError{doubt}
+		}
+	}
 	if e.Verb == down || e.Verb == giveUp {
 		o.busy.RLock()
 		defer o.busy.RUnlock()
 	}
 	switch c, s := o.chip.Load(), o.controller.Load(); {
 	case err != nil:
-	case toUser && !slices.Contains(forUsers, e.Verb):
+	case user != nil && !slices.Contains(forUsers, e.Verb):
 		err = instance.ErrNotAdministrator
 	case e.Verb == greet:
 		answer.Greeting = o.greeting()

@@ -24,6 +24,7 @@ import (
 //
 // Invariant: a host takes a user's RPC only if some kernel has accepted the key since keyLease before that came. A revocation reaches
 // every kernel, and then waits as long. So afterwards the key opens nothing, even on a host that is cut off.
+// Such a host still greets a key that it holds, so that a new command can wait for the chip.
 
 // User is the name in the key by which the chip is reached. It is empty for the administrator.
 func (c *Chip) User() string { return instance.UserOf(c.Key).Name }
@@ -66,7 +67,9 @@ type heldKey struct {
 }
 
 // AnswerUser implements instance.UserServer.
-func (o *rpcServer) AnswerUser(ctx context.Context, conn net.Conn) { o.answer(ctx, conn, true) }
+func (o *rpcServer) AnswerUser(ctx context.Context, conn net.Conn, pass instance.Pass) {
+	o.answer(ctx, conn, &pass)
+}
 
 // Admit implements instance.UserServer.
 func (o *rpcServer) Admit(ctx context.Context, user instance.User) (instance.Pass, error) {
@@ -146,7 +149,7 @@ func (k *heldKey) confirm(c *Chip, user instance.User) error {
 	const nextKernel = 200 * time.Millisecond
 	since := time.Now().Add(-keyLease)
 	holds := func() bool { return k.leased.Load().After(since) }
-	ctx, cancel := context.WithTimeout(k.good, 2*keyPatience)
+	ctx, cancel := context.WithTimeout(k.good, keyPatience) // less than any caller waits for a status
 	defer cancel()
 	select {
 	case k.asking <- struct{}{}:

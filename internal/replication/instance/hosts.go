@@ -350,7 +350,8 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 			return
 		}
 		defer context.AfterFunc(pass.Good, func() { plain.Close() })()
-		caller, answerRPC = newUserTunnel(far, pass), rpcServer.(UserServer).AnswerUser
+		caller = newUserTunnel(far, pass)
+		answerRPC = func(ctx context.Context, conn net.Conn) { rpcServer.(UserServer).AnswerUser(ctx, conn, pass) }
 	}
 	switch id := req.Instance; {
 	case req.Build != c.Build:

@@ -33,7 +33,7 @@ type UserServer interface {
 	// Admit may fail with ErrRevoked. The Pass is for a connection that ends with ctx.
 	Admit(ctx context.Context, user User) (Pass, error)
 	// AnswerUser is Answer for a user.
-	AnswerUser(context.Context, net.Conn)
+	AnswerUser(context.Context, net.Conn, Pass)
 }
 
 // A Pass lets a user's connection in.
@@ -108,11 +108,7 @@ func admitUser(ctx context.Context, rpcServer RPCServer, user User, req request)
 		return Pass{}, fmt.Errorf("%w: it belongs to another chip", ErrRefused)
 	}
 	if server, knowsUsers := rpcServer.(UserServer); knowsUsers && req.isForClients() {
-		pass, err := server.Admit(ctx, user)
-		if err == nil && req.RPCServer {
-			err = pass.Confirm()
-		}
-		return pass, err
+		return server.Admit(ctx, user)
 	}
 	return Pass{}, fmt.Errorf("%w: %w", ErrRefused, ErrNotAdministrator)
 }
