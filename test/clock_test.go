@@ -279,6 +279,7 @@ func TestOneSlowClockMakesNoLeapAcrossAReboot(t *testing.T) {
 		onHost(t, chip.State, "rm monotonic-*") // which a new boot does not read
 		c.start(host)
 	}
+	c.running[0].awaitSaid("ready")
 	run(t, on(t, c.hosts[0], "up"))
 	if passed := uptime() - before; passed > 30*time.Minute {
 		t.Errorf("the monotonic clock has moved by %v", passed)

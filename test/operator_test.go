@@ -217,7 +217,7 @@ func TestFoldersThatArePutRightOneByOneGiveTheBackup(t *testing.T) {
 		c.putBack("second", host)
 		c.start(host).awaitSaid("runs")
 	}
-	c.running[2].awaitSaid("ready")
+	c.running[2].awaitSaid("the chip is ready:") // it has said "until the chip is ready" before
 	c.write(2, "12")
 }
 
