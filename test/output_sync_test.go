@@ -91,3 +91,11 @@ func TestAttachDoesNotWriteInOrderWhatBelongsElsewhere(t *testing.T) {
 		t.Error("logs does not give the rest")
 	}
 }
+
+func TestAFailedStdoutCostsNoneOfStderr(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	job := chip.Binary.Path + " exec --rm --dir . --state " + chip.State + ` sh -c 'echo lost; seq 60000 >&2; : >done'`
+	got := onHost(t, t.TempDir(), job+` 2>&1 >/dev/full | { timeout 60 sh -c 'until [ -e done ]; do sleep 0.05; done'; sleep 1; while read line; do echo $line; done | grep -c '^[0-9]*$'; }`)
+	expect(t, "the lines of stderr", got, "60000\n")
+}

@@ -507,22 +507,22 @@ func (s *session) exit(m message.Exited) {
 }
 
 // flush waits until the job's output has been written, unless the user wants it over.
-func (s *session) flush(ctx context.Context) (whole bool, _ error) {
+func (s *session) flush(ctx context.Context) (whole bool, failure error) {
 	s.heardAt = time.Now()
 	for _, stream := range []message.Stream{message.Stdout, message.Stderr} {
 		out := s.outputs[stream]
 		if written, err := s.awaitWritten(ctx, out); !written {
-			return false, err
+			return false, cmp.Or(failure, err)
 		}
 		switch left := readerLeft(out.err); {
 		case left && s.stranger: // as after `attach | head`, which should not cost the job anything
 			s.result.Status = 128 + int(syscall.SIGPIPE)
-			return false, nil
+			return false, failure
 		case !left && out.err != nil: // a reader who has had enough is the job's business
-			return false, fmt.Errorf("writing the job's output: %w", out.err)
+			failure = cmp.Or(failure, fmt.Errorf("writing the job's output: %w", out.err)) // stderr may say why
 		}
 	}
-	return true, nil
+	return failure == nil, failure
 }
 
 // awaitWritten sets the status if it gives up.
