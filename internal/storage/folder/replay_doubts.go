@@ -77,6 +77,8 @@ func (s *server) authorOf(f *replayedFile, open file, edited bool) (author, erro
 		return byEither, err
 	} else if isOld { // so nothing that the job added has been on the disk, nor has any edit of that
 		return byJob, nil
+	} else if f.leftLast && f.ctime > f.leftCtime { // a loss of power moves no time forward
+		return byHost, nil
 	}
 	return byJobUnlessUndone, nil
 }

@@ -156,3 +156,19 @@ func TestAReplaySaysNothingOfALogThatBothAppendTo(t *testing.T) {
 	expect(t, "what is said", g.replay([]*foldermsg.Change{unmade})+g.notes, "")
 	g.wantFiles("f:old f:end f:host f:job")
 }
+
+// The host sets the mtime back at once, so only the exact ctime shows its edit.
+func TestAReplayKeepsACutOfWhatTheJobHadAdded(t *testing.T) {
+	for _, edit := range []string{"truncate -s 8 f", "truncate -s 8 f; truncate -s 12 f"} {
+		t.Run(edit, func(t *testing.T) {
+			g := serving(t, beforeEdits)
+			story := g.editAsJob("appended to", true)
+			story[0].LeftCtime = g.target("f").Seen.Version.Ctime
+			awaitFileClock(time.Now().UnixNano())
+			edited := g.host("touch -r f ../time; " + edit + "; touch -r ../time f; cat f")
+			heardJustNow(story...)
+			expect(t, "the host's version", g.keptVersion(g.replay(story)), edited)
+			expect(t, "the job's", g.host("cat f"), jobsEdits["appended to"].leaves)
+		})
+	}
+}

@@ -28,8 +28,9 @@ type byteHistory struct {
 	last     uint64
 	lastMade int64
 	unheard  bool
-	// leftCtime is the latest LeftCtime.
+	// leftCtime is the latest LeftCtime. leftLast says that no change can have left a later one.
 	leftCtime int64
+	leftLast  bool
 }
 
 // clockError bounds the difference between a time by the chip's clock and one that the host gave at the same moment.
@@ -37,6 +38,7 @@ const clockError = int64(250 * time.Millisecond)
 
 func (h *byteHistory) noteTarget(t foldermsg.Target, c foldermsg.Change) {
 	h.last, h.lastMade, h.unheard = c.Number, max(h.lastMade, c.MadeAt), h.unheard || c.MadeAt == 0
+	h.leftLast = false
 	if h.first.Handle == 0 {
 		h.first, h.began = t, cmp.Or(c.Mtime, c.MadeAt)
 	}
@@ -47,7 +49,7 @@ func (h *byteHistory) noteTarget(t foldermsg.Target, c foldermsg.Change) {
 
 func (h *byteHistory) noteChange(c foldermsg.Change) {
 	h.noteTarget(c.File, c)
-	h.leftCtime = max(h.leftCtime, c.LeftCtime)
+	h.leftCtime, h.leftLast = max(h.leftCtime, c.LeftCtime), c.LeftCtime != 0
 	h.given = append(h.given, c.Mtime)
 	switch c.Op {
 	case foldermsg.Create, foldermsg.Write, foldermsg.Append, foldermsg.Truncate, foldermsg.Punch:
