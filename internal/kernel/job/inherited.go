@@ -52,13 +52,10 @@ func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *pr
 	if err != nil {
 		return err
 	}
-	given := true
 	if d.Shared {
-		ticket, given = fs.Inherit(t.Node, ticket, d.Flags, &hostDescription{job: j, number: d.Number})
+		ticket = fs.Inherit(t.Node, ticket, d.Flags, &hostDescription{job: j, number: d.Number})
 	}
-	if given {
-		addCopy(t.Node, p.Files, ticket.Cap, d.Number)
-	}
+	addCopy(t.Node, p.Files, ticket.Cap, d.Number)
 	ticket.Drop(t.Node)
 	return nil
 }
@@ -126,7 +123,7 @@ func (h *hostCall) step(t *node.Task) error {
 		_ = h.changed.Wait(t)
 		return j.changed.Wait(t)
 	}
-	if h.result.Errno == 0 && (h.request.Kind == message.WriteCall || h.request.Kind == message.LockCall) {
+	if h.result.Errno == 0 && (h.result.Changed || h.request.Kind == message.WriteCall || h.request.Kind == message.LockCall) {
 		return j.checkFolders(t, &h.check)
 	}
 	return nil
@@ -136,6 +133,7 @@ func (h *hostCall) step(t *node.Task) error {
 type hostDescription struct {
 	job    *job
 	number int
+	locked bool // by the job, at some time
 }
 
 // call makes the call once, however often it is stepped. Once that has been sent it cannot begin again, so a signal waits for the client.
@@ -183,17 +181,12 @@ func (d *hostDescription) Write(t *node.Task, c *caps.Call, data []byte) (int, e
 	return count, nil
 }
 
-func (d *hostDescription) Offset(t *node.Task, c *caps.Call) (int64, error) {
-	r, err := d.call(t, c, message.DescriptorCall{Kind: message.TellCall})
+func (d *hostDescription) SeekOnHost(t *node.Task, c *caps.Call, offset int64, whence int) (int64, error) {
+	r, err := d.call(t, c, message.DescriptorCall{Kind: message.SeekCall, Size: offset, Whence: whence})
 	if err != nil {
 		return 0, err
 	}
-	return max(0, r.Offset), nil
-}
-
-func (d *hostDescription) SetOffset(t *node.Task, c *caps.Call, offset int64) error {
-	_, err := d.call(t, c, message.DescriptorCall{Kind: message.SeekCall, Size: offset})
-	return err
+	return r.Offset, nil
 }
 
 func (d *hostDescription) Sync(t *node.Task, c *caps.Call) error {
@@ -202,6 +195,7 @@ func (d *hostDescription) Sync(t *node.Task, c *caps.Call) error {
 }
 
 func (d *hostDescription) LockOutside(t *node.Task, c *caps.Call, l fs.OutsideLock) (abi.Flock, error) {
+	d.locked = true
 	r, err := d.call(t, c, message.DescriptorCall{Kind: message.LockCall, Lock: fileLockOf(l)})
 	if r == nil {
 		return abi.Flock{}, err
@@ -210,8 +204,14 @@ func (d *hostDescription) LockOutside(t *node.Task, c *caps.Call, l fs.OutsideLo
 }
 
 // Close lets the description's locks go, if no program of the host's has it too.
-func (d *hostDescription) Close(n *node.Node) {
-	if d.job.stage == running {
-		n.Spawn(&hostCall{job: d.job, request: message.DescriptorCall{Descriptor: d.number, Kind: message.CloseCall}})
+func (d *hostDescription) Close(t *node.Task, c *caps.Call) error {
+	if c.State == nil && d.job.stage == running {
+		h := &hostCall{job: d.job, request: message.DescriptorCall{Descriptor: d.number, Kind: message.CloseCall}}
+		c.State = h
+		t.Node.Spawn(h)
 	}
+	if h, asked := c.State.(*hostCall); asked && d.locked && !h.done {
+		return h.waiters.Wait(t)
+	}
+	return nil
 }

@@ -57,6 +57,8 @@ type inputFile struct {
 	copy   *caps.Ticket
 	copied int64
 	mapped bool // the copy may be in use
+	// copiedFrom is the size and mtime of the file when the copy was last begun again.
+	copiedFrom [2]int64
 }
 
 // openInputFile also returns descriptor 0.
@@ -255,7 +257,7 @@ func (f *inputFile) readStream(t *node.Task, offset int64, size int) ([]byte, er
 	in.want(n, size)
 	// What another client joins on may be a pipe, whose writer waits for an answer.
 	if f.head() < end && !in.ended && !(in.other && f.head() > offset) {
-		return nil, in.activity.Wait(t, false)
+		return nil, f.awaitBytes(t)
 	}
 	data := f.behind.Bytes()[f.behind.Len()-int(f.head()-offset):]
 	return data[:min(size, len(data))], nil
@@ -283,7 +285,16 @@ func (f *inputFile) readPiece(t *node.Task, offset int64, size int) ([]byte, err
 		t.Node.TellClient(f.in.client, message.Fetch{Offset: offset})
 		f.asked = true
 	}
-	return nil, f.in.activity.Wait(t, false)
+	return nil, f.awaitBytes(t)
+}
+
+// awaitBytes gives no EINTR, as no file does, unless a client with another input carries the stream on.
+func (f *inputFile) awaitBytes(t *node.Task) error {
+	err := f.in.activity.Wait(t, false)
+	if err == abi.ERESTARTSYS && !f.in.other {
+		return abi.ERESTARTNOINTR
+	}
+	return err
 }
 
 // arrive drops a piece that was not asked for.
@@ -315,10 +326,10 @@ func (f *inputFile) orphan(n *node.Node) {
 
 // mappingInput is how far a Map has got.
 type mappingInput struct {
-	write  *caps.Write // of a piece, to
-	to     caps.Cap
-	filled bool
-	call   caps.Call
+	write         *caps.Write // of a piece, to
+	to            caps.Cap
+	begun, filled bool
+	measure, call caps.Call
 }
 
 // Map implements caps.Mapper. Pages need a home on the chip, so the whole file is fetched, but only for a job that maps it.
@@ -327,7 +338,15 @@ func (f *inputFile) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 		c.State = &mappingInput{call: caps.Call{Shared: c.Shared}}
 	}
 	m := c.State.(*mappingInput)
-	if !m.filled {
+	if !m.begun && f.mayBeRewritten() && f.canMeasure() {
+		if err := f.measure(t, &m.measure); err != nil {
+			return vm.Source{}, err
+		}
+		if now := [2]int64{f.source.Size, f.in.stat.Mtime}; now != f.copiedFrom {
+			f.copied, f.copiedFrom, f.hasPiece = 0, now, false
+		}
+	}
+	if m.begun = true; !m.filled {
 		if err := f.fillCopy(t, &c.Ask, m); err == abi.ERESTARTSYS {
 			return vm.Source{}, abi.ERESTARTNOINTR // mmap knows no EINTR, and what has been copied stays
 		} else if err != nil {

@@ -76,16 +76,11 @@ func (s Store) inHeldBatch(fill func(*batch) error) error {
 
 // sync syncs and closes the open files, if there are at least so many. It returns the first failure that there has been.
 func (b *batch) sync(least int) error {
-	var files []*os.File
-	b.mu.Lock()
-	if len(b.open) >= least {
-		files, b.open = b.open, nil
-	}
-	b.mu.Unlock()
-	err := hostfile.SyncAndClose(files)
-	b.mu.Lock()
+	b.mu.Lock() // so the other writers wait, and open no more
 	defer b.mu.Unlock()
-	b.failure = cmp.Or(b.failure, err)
+	if len(b.open) >= least {
+		b.failure, b.open = cmp.Or(b.failure, hostfile.SyncAndClose(b.open)), nil
+	}
 	return b.failure
 }
 
@@ -94,6 +89,11 @@ func (b *batch) commit() error {
 		return err
 	}
 	b.hold.Files(slices.Collect(maps.Keys(b.pending))...)
+	if len(b.pending) == 0 {
+		return nil
+	}
+	lock, _ := lockFolder(b.store.path("objects"), unix.LOCK_SH) // where it cannot be had, putAside cannot have its own
+	defer lock.Close()
 	for h, tmp := range b.pending {
 		if err := os.Rename(tmp, b.store.object(h)); err != nil {
 			return err
@@ -107,8 +107,8 @@ func (b *batch) has(h image.Hash) bool {
 	b.mu.Lock()
 	_, ok := b.pending[h]
 	b.mu.Unlock()
-	if b.hold.Files(h); !ok && b.wary {
-		b.store.removeIfDamaged(h)
+	if b.hold.Files(h); !ok && b.wary && b.store.removeIfDamaged(h) {
+		return false
 	}
 	return ok || b.store.Has(h)
 }

@@ -20,8 +20,9 @@ type Emulated struct {
 	Release string
 	// Limits replace those that a job begins with, by resource.
 	Limits map[int]abi.Rlimit
-	// Ignored are the signals that the first process begins by ignoring.
+	// Ignored are the signals that the first process begins by ignoring, and Blocked is its first mask.
 	Ignored []abi.Signal
+	Blocked abi.SigSet
 	// Descriptors are those that it begins with, beside its streams.
 	Descriptors []Descriptor
 }
@@ -43,6 +44,7 @@ type DescriptorCall struct {
 	Descriptor int
 	Kind       CallKind
 	Size       int64
+	Whence     int
 	Bytes      []byte
 	// Appends is the job's O_APPEND, for a write.
 	Appends bool
@@ -56,8 +58,7 @@ type CallKind uint8
 const (
 	ReadCall  CallKind = iota // of up to Size bytes
 	WriteCall                 // of those of the Bytes that go before the position Size
-	TellCall                  // only gives the offset
-	SeekCall                  // to Size
+	SeekCall                  // by Size, from Whence
 	SyncCall
 	LockCall
 	CloseCall // of the descriptor and its copies
@@ -69,6 +70,8 @@ type DescriptorResult struct {
 	Errno  abi.Errno
 	// Offset is the description's, after the call.
 	Offset int64
+	// Changed says that the file is not as the last call left it, so the job may now know more of it than its folder does.
+	Changed bool
 	// Bytes have been read, or Count of them written. Obstacle is as in OutputState.
 	Bytes    []byte
 	Count    int
