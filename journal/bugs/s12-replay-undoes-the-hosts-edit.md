@@ -6,13 +6,15 @@
 
 **Cause** That edit leaves just what a loss of power leaves, and the replay took such a file for the job's own.
 
-**Fix** No rule can tell the two apart, and the job's bytes must not be lost either. So a file is now the job's own only if its inode is still as it was before the job's changes. Any other whose bytes the replay alters is named.
+**Fix** The inode's ctime tells them apart: a loss of power leaves none that is later than the one which the job's last change left. Such a file is a conflict, with both versions and status 125.
+Where the ctime has not moved, no rule can tell, and the job's bytes must not be lost either. So a file is now the job's own only if its inode is still as it was before the job's changes. Any other whose bytes the replay alters is named.
 It is not copied, since it has no byte of the host's, and a large copy could fail and hold up the replay. A replayed `chmod` or change of extended attributes also undid a later one of the host's: the file now keeps those, and is named.
 
-**Not chosen** Comparing the exact ctime. It would catch a cut, but not one within the same tick of a coarse clock, nor zeros that `fdatasync` has sent without the inode.
+**Failed attempt** The first fix only named the file, since the ctime misses an edit within the same tick of a coarse clock, and zeros that `fdatasync` has sent without the inode.
+Those [stay open](../../test/open/s12-undated-zeros-are-undone). To end with 125 for them would fail a job at nearly every loss of power.
 
 **Left** A file whose last link is outside the folder cannot be found, and is not written again.
 
-**Tests** `TestAReplayOfTheJobsOwnWorkNamesOnlyWhatItMends`, which replaces a test that asked for silence in these very states, and `TestAReplayKeepsTheHostsLaterMode`.
+**Tests** `TestAReplayKeepsACutOfWhatTheJobHadAdded`, `TestAReplayOfTheJobsOwnWorkNamesOnlyWhatItMends`, which replaces a test that asked for silence in these very states, and `TestAReplayKeepsTheHostsLaterMode`.
 
 **Cost** After a loss of power the command has a note for each file that lacked bytes, and the server reads those files twice.

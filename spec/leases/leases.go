@@ -2,12 +2,13 @@
 //
 // The job opens the name for appends, makes it with O_EXCL, or removes it. Its call is awaited. The host makes the name
 // with O_EXCL, and then may write the file, or else removes the name. The server looks, and then acts, with the host free to come between.
-// It may die at any step. The job is then told that it has won, and the next server has the ledger, which says whether the change was begun.
+// It may die at any step. The next has the ledger, which says whether the change was begun. The job waits for that one,
+// unless the folder is deserted: then it is told that it has won.
 // What a server makes for O_EXCL has a mark, until the ledger has its id. An unlink leaves a witness, which is a mark too.
 // A plain removal leaves none: it stands for rmdir and rename, and for an unlink on another mount than the ledger's.
 //
 // Properties:
-//   - Both win the name only if a server has died. The job then ends with a Problem, or with a Note if a plain removal had been begun.
+//   - Both win the name only if the folder was deserted, or a plain removal had been begun. The job then ends with a Problem, or with a Note for such a removal.
 //   - No mark is left.
 //   - A file that the host has made keeps its name beside an open, since the two may be about to lock it.
 //   - There is no Problem unless both have won.
@@ -21,6 +22,7 @@ import (
 
 var variants = map[string]string{
 	"lease":           "the job is told that it has won while its server lives",
+	"impatient":       "the job is told that it has won whenever its server dies",
 	"doubt-conflicts": "what is found after a change was begun is taken for the host's",
 	"doubt-counts":    "a Note is not enough for a removal that had been begun: this is the limit in docs/folders.md",
 	"no-mark":         "whatever is found after a change was begun is taken for the job's",
@@ -60,7 +62,7 @@ type state struct {
 	jobWon, hostWon, hostDone bool
 	problem, moved            bool
 	marked, idKnown, note     bool
-	died, inDoubt             bool
+	deserted, inDoubt         bool
 }
 
 func next(x *search.Stepper[state]) {
@@ -75,9 +77,11 @@ func next(x *search.Stepper[state]) {
 		x.Try(search.Step{Format: "the job goes on"}, (*state).assume)
 	}
 	if s.step != done {
-		x.Try(search.Step{Format: "the server dies"}, func(t *state) {
+		x.Try(search.Step{Format: "the server dies"}, (*state).die)
+		x.Try(search.Step{Format: "the folder is deserted"}, func(t *state) {
+			t.die()
 			t.assume()
-			t.died, t.inDoubt, t.step = true, t.inDoubt || t.step != sent && t.found == t.removes(), sent
+			t.deserted = true
 		})
 	}
 	if !s.hostDone {
@@ -102,6 +106,13 @@ func next(x *search.Stepper[state]) {
 		x.Try(search.Step{Format: "the server takes the mark off"}, func(t *state) { t.step, t.marked = unmarked, false })
 	case unmarked:
 		x.Try(search.Step{Format: "the server records the result"}, func(t *state) { t.step = done })
+	}
+}
+
+func (s *state) die() {
+	s.inDoubt, s.step = s.inDoubt || s.step != sent && s.found == s.removes(), sent
+	if mayBeMade := s.marked || s.idKnown || s.inDoubt && s.call == remove; mayBeMade || variant == "impatient" {
+		s.assume()
 	}
 }
 
@@ -135,8 +146,8 @@ func (s *state) act() {
 func settle(s *state) (fault string) {
 	both := s.jobWon && s.hostWon
 	switch {
-	case both && !s.died:
-		return "both have won the name, with no fault"
+	case both && !s.deserted && !(s.inDoubt && s.call == remove):
+		return "both have won the name, though a server could have told"
 	case both && s.step == done && !s.problem && (!s.note || variant == "doubt-counts"):
 		return "both have won the name, and nobody is told"
 	case s.moved && s.call == open:

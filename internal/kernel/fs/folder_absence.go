@@ -34,6 +34,9 @@ type absence struct {
 	// lockers has, for each file that is locked, when each mount first took a lock on it.
 	lockers map[node.Name][]mountRead
 	lost    map[node.Name]*lostLock
+	// kin has, by mount, all the mounts of its job. kinLocks are those that were lost since the last catchUp.
+	kin      map[uint32][]folderMount
+	kinLocks []kinLock
 	// kept says that the present server has locks which no job may want.
 	kept     bool
 	suspects []suspect
@@ -49,6 +52,9 @@ type lostLock struct {
 	term uint64
 	// endedAfter is 0, unless that server had been asked to give them all up. Then it is the last change that went before.
 	endedAfter uint64
+	// forGood says that a later server has caught up, and had not kept them. The blames wait for that.
+	forGood bool
+	blames  []blame
 }
 
 // A suspect is a name that a job has looked at, last at a date, after the host had changed it.
@@ -66,7 +72,7 @@ func (a *absence) missedBy(read mountRead, changedAt int64) bool {
 }
 
 // loseLocks is for a server that has gone, while the journal and the questions are still as it left them.
-func (f *folder) loseLocks() {
+func (g *gateway) loseLocks(f *folder) {
 	a, ending := &f.absence, map[node.Name]uint64{}
 	for _, q := range f.questions {
 		if q.sent && q.endsLocks() && q.after <= f.journal.heard {
@@ -79,11 +85,12 @@ func (f *folder) loseLocks() {
 		a.lost = map[node.Name]*lostLock{}
 	}
 	for _, file := range slices.SortedFunc(maps.Keys(f.locked), compareInodes) {
-		l := &lostLock{f.locked[file], slices.Clone(a.lockers[file]), f.journal.term, ending[file]}
+		l := &lostLock{term: f.journal.term, endedAfter: ending[file]}
 		if earlier := a.lost[file]; earlier != nil {
-			l.lockers, l.term, l.endedAfter = append(l.lockers, earlier.lockers...), earlier.term, 0
+			l, earlier.endedAfter = earlier, 0
 		}
-		a.lost[file] = l
+		l.mount, l.lockers, a.lost[file] = f.locked[file], append(l.lockers, a.lockers[file]...), l
+		g.tellKin(f, l, a.lockers[file])
 	}
 	a.kept, a.missed = false, a.missed || len(f.locked) > 0
 }
@@ -118,11 +125,13 @@ func (a *absence) noteLocker(file node.Name, taken mountRead) {
 	}
 }
 
-// wasUnderLostLock reports whether a job may have relied on a lock to keep a file as it had read it. One that is open can be read at any time.
+// isUnder reports whether a job may have relied on a lock to keep a file as it had read it. One that is open can be read at any time.
+func (read mountRead) isUnder(taken mountRead, isOpen bool) bool {
+	return taken.Mount == read.Mount && (isOpen || read.Date >= taken.Date-usualDelay) // kernels' dates differ by up to that
+}
+
 func (a *absence) wasUnderLostLock(read mountRead, isOpen bool) bool {
-	covers := func(taken mountRead) bool {
-		return taken.Mount == read.Mount && (isOpen || read.Date >= taken.Date-usualDelay) // kernels' dates differ by up to that
-	}
+	covers := func(taken mountRead) bool { return read.isUnder(taken, isOpen) }
 	return slices.ContainsFunc(slices.SortedFunc(maps.Keys(a.lost), compareInodes), func(file node.Name) bool {
 		return slices.ContainsFunc(a.lost[file].lockers, covers)
 	})
@@ -270,8 +279,12 @@ func (g *gateway) blameIfUsed(f *folder, name node.Name, changedAt int64, replac
 	for _, read := range g.files.Look(name).reads {
 		if f.absence.missedBy(read, changedAt) {
 			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", and the job went on to read the old version: touch it, and run the job again", g.describe(f, name)), "")
-		} else if f.absence.loser(name) != read.Mount && f.absence.wasUnderLostLock(read, f.held[name] > 0) {
-			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", though the job had read it under a lock", g.describe(f, name)), "")
+		} else if f.absence.loser(name) != read.Mount {
+			problem := fmt.Sprintf(changedMeanwhile+", though the job had read it under a lock", g.describe(f, name))
+			if f.absence.wasUnderLostLock(read, f.held[name] > 0) {
+				g.report(read.Mount, problem, "")
+			}
+			g.blameKinLocks(f, read, f.held[name] > 0, problem)
 		}
 	}
 }
@@ -361,7 +374,11 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if f.absence.catchingUp--; f.absence.catchingUp == 0 && f.reachable() {
-		f.absence.lost = nil
+		for _, l := range inOrder(f.absence.lost) {
+			l.forGood = true
+			g.reportBlames(l)
+		}
+		f.absence.lost, f.absence.kinLocks = nil, nil
 		if f.absence.kept {
 			f.absence.kept = false
 			g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Hold{Question: number, Relocked: true} })

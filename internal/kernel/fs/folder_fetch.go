@@ -226,7 +226,7 @@ func (r refreshed) Install(n *node.Node) {
 		file.content = r.Stat.Content
 	}
 	file.seen.Version, file.mode, file.sharing.behind = now, r.Stat.Mode, false
-	file.renamed, file.relinked = false, false
+	file.renamed, file.relinked, file.overtaken = false, false, file.overtaken || was != now
 	if r.Mapped || r.Bereft && f.held[r.Inode] == 0 { // the server may soon have no way to a file that it does not hold
 		g.fetch(n, f, r.Inode).forOpenFile = true
 	}

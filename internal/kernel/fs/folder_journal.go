@@ -109,16 +109,6 @@ func (j *journal) dropThrough(n *node.Node, number uint64) {
 	}
 }
 
-// stopAwaiting has the awaited changes that have not been sent happen on the chip.
-func (j *journal) stopAwaiting() {
-	j.awaiting = slices.DeleteFunc(j.awaiting, func(c *nameChange) bool {
-		if c.done = c.number > j.sent; c.done {
-			j.changes.Get(c.number).message.Awaited = false
-		}
-		return c.done
-	})
-}
-
 // askSync has the server sync the changes up to a number, once it has been sent them.
 func (f *folder) askSync(n *node.Node, through uint64) {
 	j := &f.journal
@@ -224,7 +214,7 @@ func (g *gateway) presumeAll(c *change) {
 // presume fills in what the chip has seen of a file, whose last change was previous.
 func (g *gateway) presume(target *foldermsg.Target, file *hostFile, previous changeRef) {
 	target.Seen, target.Content, target.Follows = file.seen, file.content, g.unanswered(previous)
-	target.Written = file.flushes > 0
+	target.Written, target.Overtaken = file.flushes > 0, file.overtaken && !target.Follows
 	if target.Follows {
 		target.Content = image.Hash{}
 	}
@@ -279,7 +269,8 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		m.MadeAt, m.LeftCtime = n.Date(), result.File.Version.Ctime
 	}
 	if c.message.Op == foldermsg.Create { // by this a later server finds the file, whatever its name is by then
-		j.changes.Get(result.Number).message.File.Seen.ID = result.File.ID
+		m := &j.changes.Get(result.Number).message
+		m.File.Seen.ID, m.Generation = result.File.ID, result.Generation
 	}
 	if c.message.Awaited {
 		m := &j.changes.Get(result.Number).message
@@ -293,6 +284,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 // files have other ids or versions. The chip must learn those, or it would take them for the host's own changes.
 func (g *gateway) takeLaterResult(f *folder, c *change, result *foldermsg.Result) {
 	j := &f.journal
+	c.message.Generation = cmp.Or(result.Generation, c.message.Generation)
 	if c.message.MadeAt != 0 && result.Problem == "" {
 		c.message.LeftCtime = max(c.message.LeftCtime, result.File.Version.Ctime)
 	}
@@ -352,7 +344,7 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 		if destroyed := state.ID == (foldermsg.FileID{}) && op <= foldermsg.Exchange; !destroyed { // or else Written tells of any other bytes
 			file.seen.Version, file.overlooked = state.Version, file.overlooked || unseen
 		}
-		if op >= foldermsg.Write && op <= foldermsg.Punch || unseen {
+		if file.overtaken = file.overtaken && !op.IsOfBytes(); op.IsOfBytes() || unseen {
 			file.content = image.Hash{}
 		}
 		if l := f.absence.lost[name]; l != nil && l.term < result.Term && unseen && result.Problem == "" && !file.removed {

@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/cred"
@@ -27,6 +29,7 @@ type nameChange struct {
 	noReplace bool
 
 	flush         node.Ask
+	flushDoomed   node.Ask
 	links         node.Round
 	number        uint64
 	done, settled bool
@@ -52,6 +55,9 @@ func (c *nameChange) step(t *node.Task) error {
 		} else if err != nil {
 			c.done, c.settled, c.errno = true, true, err.(abi.Errno)
 		}
+	}
+	if !c.done {
+		c.stopAwaiting(t, g.folder(c.volume.Number))
 	}
 	if !c.done {
 		return g.changed.Wait(t)
@@ -83,10 +89,18 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 			return err
 		}
 	}
+	// Once it has no name, only the servers that hold it can change it.
+	if doomed := c.doomed(); c.flushDoomed.Begun() || f != nil && f.writers[doomed.Home] != 0 && g.isHeldApartFrom(f, doomed) {
+		if err := c.flushDoomed.Do(t, doomed.Home, &flushFile{File: doomed}); err != nil {
+			return err
+		}
+	}
 	if f == nil {
 		return abi.ENOENT
 	} else if g.isBeneath(c.names[1].Dir, moved.Inode) || g.isBeneath(c.names[0].Dir, c.entries[1].Inode) {
 		return abi.EINVAL // the host has moved a directory since the call looked
+	} else if !f.reachable() && f.expectsServer(t) {
+		return g.awaitServer(t, f)
 	}
 	entry := &change{
 		message: foldermsg.Change{Op: c.op, Mode: c.mode | moved.Type, Mtime: c.mtime, LinkTarget: moved.Target},
@@ -118,6 +132,21 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	}
 	g.send(n, f)
 	return nil
+}
+
+// doomed is the file that loses a name and gets none, if there is one.
+func (c *nameChange) doomed() node.Name {
+	switch c.op {
+	case foldermsg.Remove:
+		return c.entries[0].Inode
+	case foldermsg.Rename:
+		return c.entries[1].Inode
+	}
+	return node.Name{}
+}
+
+func (g *gateway) isHeldApartFrom(f *folder, file node.Name) bool {
+	return slices.ContainsFunc(g.folders, func(other *folder) bool { return other != f && other.held[file] > 0 })
 }
 
 // stake matters if the change comes not to be awaited. A server that lingers is soon replaced, so there a plain open has raced with the host's.
@@ -171,6 +200,7 @@ func (c *nameChange) settle(t *node.Task, g *gateway) {
 		g.files.Delete(c.entries[0].Inode)
 	}
 	if c.errno == abi.ESTALE {
+		noteLook(n, &Ref{c.volume, c.names[0].Dir}, c.names[0].Name) // the call starts again, and goes by what the host has
 		g.doubtPath(n, f, c.names[0])
 		g.doubtPath(n, f, c.names[1])
 		if f.stale++; f.stale > mostStale {

@@ -37,8 +37,10 @@ type hostName struct {
 }
 
 type hostFile struct {
-	account foldermsg.Account
-	seen    foldermsg.State
+	// overtaken says that the chip has taken a version of the host's since a change of its bytes was last answered.
+	overtaken bool
+	account   foldermsg.Account
+	seen      foldermsg.State
 	// content names the bytes of that version, if the inode has been given them.
 	content     image.Hash
 	mode, links uint32

@@ -237,7 +237,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 	if j := &f.journal; m.Ledgers != j.ledgers {
 		j.ledgers, j.mixedThrough = m.Ledgers, j.term+uint64(len(f.servers))
 	}
-	f.servers, f.privileged, f.lingers = append(f.servers, peer), m.Privileged, m.Lingers
+	f.servers, f.privileged, f.lingers, f.mayBeLost = append(f.servers, peer), m.Privileged, m.Lingers, m.MayBeLost
 	if g.noteServer(f, peer, m); len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
 		f.watch(n)
@@ -252,7 +252,8 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 	delete(f.naming.tops, peer)
 	f.servers = slices.DeleteFunc(f.servers, func(other machine.Peer) bool { return other == peer })
 	if served {
-		f.loseLocks()
+		g.loseLocks(f)
+		f.leftAt = n.Now()
 		j := &f.journal
 		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
 		f.batch, f.restless = nil, nil
@@ -283,10 +284,9 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 // reachable reports whether what is sent to the folder's server now can expect an answer.
 func (f *folder) reachable() bool { return len(f.servers) > 0 && !f.journal.stalled }
 
-// goOnAlone ends the waits for what has not been sent, since it will not be for now.
+// goOnAlone ends the questions that have not been sent, since they will not be for now.
 func (g *gateway) goOnAlone(f *folder) {
 	f.absence.missed = f.absence.missed || len(f.directories) > 0
-	f.journal.stopAwaiting()
 	f.questions = slices.DeleteFunc(f.questions, func(q *question) bool {
 		if !q.sent {
 			q.done, q.err = true, errAbsent

@@ -94,10 +94,10 @@ func (a *gathering) step(t *node.Task, f *folder) error {
 type syncFolder struct {
 	Volume Volume
 	Depth  Depth
-	// File, if it is set, makes it fail if the host has refused bytes that the volume's job wrote there, or its disk has failed.
+	// File, if it is set, makes it fail if the host has refused bytes that the volume's job wrote there.
 	File node.Name
-	// Visiting is as in SyncVisited.
-	Visiting bool
+	// Visiting is as in SyncVisited. ForGuest makes Durable wait for a server that is expected, and fail if the host's disk has.
+	Visiting, ForGuest bool
 
 	folder    *folder
 	gathering gathering
@@ -148,8 +148,10 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	}
 	report, done := g.mounts[r.Volume.Mount], reached >= r.through && f.resending == 0
 	switch {
-	case r.File != (node.Name{}) && !done && j.synced < j.failedThrough:
+	case r.ForGuest && !done && j.synced < j.failedThrough:
 		return nil, j.failure
+	case r.ForGuest && !done && !f.reachable() && f.expectsServer(t):
+		return nil, g.awaitServer(t, f)
 	case r.Depth == Durable && report != nil && (done || !f.reachable()):
 		return FolderReport{Problems: slices.Clone(report.Problems)}, nil
 	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && (done || j.isStuck(t)):
@@ -167,18 +169,6 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 		return nil, err
 	}
 	return FolderReport{slices.Clone(report.Problems), slices.Clone(report.Notes)}, nil
-}
-
-// stallPatience is how long a job waits for the server of another job's folder. One that was killed is back by then.
-const stallPatience = 10 * node.Second
-
-// isStuck reports whether the journal has been stalled for that long, and has the task woken when it will have been.
-func (j *journal) isStuck(t *node.Task) bool {
-	if j.stalled && t.Node.Now() < j.stalledAt+stallPatience {
-		_ = t.WakeAt(j.stalledAt + stallPatience)
-		return false
-	}
-	return j.stalled
 }
 
 // A Syncer is a file of the host's that is not of the tree: a job's output.
@@ -201,7 +191,7 @@ func (op *SyncFile) Apply(t *node.Task, d *caps.Description) (any, error) {
 		}
 	}
 	if h := handleOf(d); h != nil && h.opened.Volume.Kind == Live {
-		if err := op.ask.Do(t, h.opened.Volume.Anchor, &syncFolder{Volume: h.opened.Volume, Depth: Durable, File: h.opened.Inode}); err != nil {
+		if err := op.ask.Do(t, h.opened.Volume.Anchor, &syncFolder{Volume: h.opened.Volume, Depth: Durable, ForGuest: true, File: h.opened.Inode}); err != nil {
 			return nil, err
 		}
 	}
@@ -217,7 +207,11 @@ func (f *regular) syncWrite(t *node.Task, c *caps.Call) error {
 	if c.State == nil {
 		c.State = new(SyncFile)
 	}
-	return c.State.(*SyncFile).ask.Do(t, v.Anchor, &syncFolder{Volume: v, Depth: Durable, File: f.opened.Inode})
+	err := c.State.(*SyncFile).ask.Do(t, v.Anchor, &syncFolder{Volume: v, Depth: Durable, ForGuest: true, File: f.opened.Inode})
+	if err == abi.ERESTARTNOINTR { // the write must not be made twice
+		return abi.EIO
+	}
+	return err
 }
 
 // CheckFolders returns nil once the chip has all that the host had changed in some live folders before its first call.

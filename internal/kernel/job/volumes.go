@@ -83,6 +83,7 @@ func (l *launch) openFolder(t *node.Task, j *job, m message.Mount, owner cred.Ow
 	case nil:
 		if !slices.Contains(j.folders, v) {
 			j.folders = append(j.folders, v)
+			fs.JoinFolders(t.Node, j.folders)
 		}
 	case node.ErrWait:
 		if j.stopping != nil {

@@ -27,7 +27,7 @@ func init() {
 		Syscall{Name: "fdatasync", Run: syncFile(canSync)},
 		Syscall{Name: "sync_file_range", Run: checkFile(canSyncRange)},
 		Syscall{Name: "syncfs", Run: syncFile(func(*Call, fs.Inspected) error { return nil })},
-		Syscall{Name: "sync", Run: func(c *Call) (uint64, error) { return 0, syncFolders(c, syncOf(c)) }},
+		Syscall{Name: "sync", Run: sysSync},
 		Syscall{Name: "readahead", Run: checkFile(canReadAhead), Gap: "advice is ignored"},
 		Syscall{Name: "fadvise64", Run: checkFile(canAdvise), Gap: "advice is ignored"},
 		Syscall{Name: "memfd_create", Run: sysMemfdCreate, Changes: true, Gap: "no huge pages"},
@@ -200,8 +200,15 @@ func syncFolders(c *Call, s *folderSync) error {
 		}
 		s.folders = a.FS.WritableFolders()
 	}
-	_, err := fs.SyncFolders(c.Task, &s.round, s.folders, fs.Durable)
-	return err
+	return fs.SyncForGuest(c.Task, &s.round, s.folders)
+}
+
+// sysSync tells of no failure, as on Linux.
+func sysSync(c *Call) (uint64, error) {
+	if err := syncFolders(c, syncOf(c)); err == node.ErrWait || err == abi.ERESTARTNOINTR {
+		return 0, err
+	}
+	return 0, nil
 }
 
 func checkFile(check func(c *Call, file fs.Inspected) error) handler {

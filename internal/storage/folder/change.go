@@ -47,6 +47,7 @@ func (s *server) change(ctx context.Context, c foldermsg.Change) error {
 			return err
 		}
 		a := &attempt{server: s, Change: c, earlier: s.ledger.begun(c.Number), blind: c.Number <= s.ledger.BlindThrough}
+		a.Awaited = a.Awaited && !a.mayBeMade()
 		err := a.carryOut()
 		s.ledger.unlock()
 		if err != nil {

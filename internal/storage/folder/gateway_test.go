@@ -274,7 +274,7 @@ func (g *gateway) change(c *foldermsg.Change) foldermsg.Result {
 	}
 	r := ask[foldermsg.Result](g, *c)
 	if c.Op == foldermsg.Create {
-		c.File.Seen.ID = r.File.ID
+		c.File.Seen.ID, c.Generation = r.File.ID, r.Generation
 	}
 	return r
 }

@@ -13,7 +13,10 @@ import (
 )
 
 // hold keeps descriptors of the files that guests have open, or are opening.
-func (s *server) hold(m foldermsg.Hold) {
+func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
+	if err := s.adoptCopies(ctx, m.Open); err != nil {
+		return err
+	}
 	if m.Relocked {
 		s.dropLocks(isInherited)
 	}
@@ -21,8 +24,12 @@ func (s *server) hold(m foldermsg.Hold) {
 		s.handles.release(handle)
 	}
 	answer := foldermsg.Held{Question: m.Question}
+	var looks []look
 	for _, target := range m.Open {
-		f, _, err := s.findOpened(target)
+		f, name, err := s.findOpened(target)
+		if d := s.dirs[name.dir]; d != nil && f.isRegular() && !s.isTold(name, f.status) { // a store through a mapping causes no event
+			looks = append(looks, look{d, scope{names: []string{name.name}}})
+		}
 		if err == nil {
 			err = s.handles.hold(target.Handle, f, slices.Contains(m.Mapped, target.Handle))
 			f.close()
@@ -31,7 +38,13 @@ func (s *server) hold(m foldermsg.Hold) {
 			answer.Unheld = append(answer.Unheld, foldermsg.Unheld{File: target.Handle, Errno: errnoOf(err)})
 		}
 	}
+	if looks != nil {
+		if err := s.report(ctx, looks); err != nil {
+			return err
+		}
+	}
 	s.sendLater(answer)
+	return nil
 }
 
 // checkRoom fails as Linux does when its table of open files is full.

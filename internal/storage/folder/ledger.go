@@ -306,14 +306,20 @@ func (l *ledger) lock(ctx context.Context) error {
 		}
 		time.Sleep(5 * time.Millisecond)
 	}
-	var latest [8]byte
-	_, err := l.termFile.ReadAt(latest[:], 0)
-	if binary.LittleEndian.Uint64(latest[:]) > l.term {
-		err = errReplaced
-	}
-	if err != nil && err != io.EOF {
+	err := checkTerm(l.termFile, l.term)
+	if err != nil {
 		l.unlock()
+	}
+	return err
+}
+
+// checkTerm fails with errReplaced if a term file has a later one.
+func checkTerm(f *os.File, term uint64) error {
+	var latest [8]byte
+	if _, err := f.ReadAt(latest[:], 0); err != nil && err != io.EOF {
 		return err
+	} else if binary.LittleEndian.Uint64(latest[:]) > term {
+		return errReplaced
 	}
 	return nil
 }

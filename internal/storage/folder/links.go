@@ -14,7 +14,7 @@ import (
 )
 
 // The host can give a file a second name where no directory is watched, and write through that. Only a watch of the file itself
-// tells of the new link. From then on it is among the silentFiles.
+// tells of the new link. From then on it is among the silentFiles. The watch also tells of writes through a link that has since been removed.
 //
 // Invariant: when a Check or a Lock is answered, each file in use has such a watch, or has just been looked at.
 
@@ -64,7 +64,7 @@ func (w *watcher) addFile(dir int, at event) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// The name may stand for a watched directory by now, which keeps its events.
-	watch, err := unix.InotifyAddWatch(w.fd, hostfile.At(dir, at.name), unix.IN_ATTRIB|unix.IN_DONT_FOLLOW|unix.IN_MASK_ADD)
+	watch, err := unix.InotifyAddWatch(w.fd, hostfile.At(dir, at.name), unix.IN_ATTRIB|unix.IN_MODIFY|unix.IN_DONT_FOLLOW|unix.IN_MASK_ADD)
 	if err != nil {
 		return false
 	}

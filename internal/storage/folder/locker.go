@@ -149,6 +149,7 @@ func (k *Locker) publish() {
 
 // saveLocks gives the Locker, if there is one, the locks as they are now.
 func (s *server) saveLocks() {
+	defer s.showBanner()
 	k := s.config.Locker
 	if k == nil {
 		return
@@ -211,9 +212,11 @@ func (s *server) offerLocks(ctx context.Context, journal uint64) error {
 	if journal != s.locksJournal {
 		s.dropLocks(anyLock)
 	}
-	if s.locksJournal = journal; len(s.locks) == 0 {
+	s.awaitOthersLocks(ctx)
+	if s.locksJournal, s.locksTerm = journal, s.ledger.term; len(s.locks) == 0 {
 		return nil
 	}
+	s.showBanner()
 	var kept foldermsg.Kept
 	for handle, l := range s.locks {
 		l.inherited, kept.Files = true, append(kept.Files, foldermsg.KeptFile{File: handle, Since: l.since})

@@ -118,9 +118,12 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 
 // openRanged opens the file for writing only once a lock needs that, since the host cannot run it meanwhile. Read locks move to the new descriptor.
 func (l *lockedFile) openRanged(f file, writable bool) error {
-	ways := []int{unix.O_RDONLY, unix.O_WRONLY}
+	ways := []int{unix.O_RDONLY}
 	if writable {
-		ways = []int{unix.O_RDWR, unix.O_WRONLY}
+		ways = []int{unix.O_RDWR}
+	}
+	if f.uid != self().uid { // such a descriptor can take no read lock, and the owner can do without it
+		ways = append(ways, unix.O_WRONLY)
 	}
 	open, err := reopenAny(f, ways...)
 	if err == nil {

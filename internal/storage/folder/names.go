@@ -205,6 +205,7 @@ func (a *attempt) create(p place) error {
 	if err != nil {
 		return err
 	}
+	a.result.Generation = a.generationOf(p, now)
 	a.leave(a.nameOf(p), now, !now.isRegular() || now.size() == 0, now.mode == a.Mode)
 	a.dirty.add(f)
 	if f.isRegular() {

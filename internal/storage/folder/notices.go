@@ -211,7 +211,7 @@ func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
 		if d == nil {
 			continue
 		}
-		if c := s.copies[d.told[e.name].id]; c.doubtful || c.shared || c.content != (image.Hash{}) {
+		if c := s.copies[d.told[e.name].id]; c.doubtful || c.shared || c.content != (image.Hash{}) || c == (fileCopy{}) {
 			add(d, e.name)
 		}
 	}

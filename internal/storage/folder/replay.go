@@ -18,6 +18,8 @@ import (
 // A replay is the plan for changes of which there is no record.
 type replay struct {
 	files map[foldermsg.Handle]*replayedFile
+	// generations are those of the files that the changes have made.
+	generations map[foldermsg.Generation]bool
 	// reached is the change after which the names are most as they have been found.
 	reached uint64
 	// lastMade is the latest MadeAt, and lastHeard the last change that has one.
@@ -28,8 +30,9 @@ type replay struct {
 }
 
 type replayedFile struct {
-	id    foldermsg.FileID // or zero if the chip never heard it
-	names []nameSpan
+	id         foldermsg.FileID // or zero if the chip never heard it
+	generation foldermsg.Generation
+	names      []nameSpan
 	// path is where it has been found, or "". inStep says that it has that name after the changes that have been reached.
 	path   string
 	inStep bool

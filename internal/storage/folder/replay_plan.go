@@ -16,14 +16,14 @@ import (
 )
 
 func (s *server) planReplay(changes []foldermsg.Change) (*replay, error) {
-	h := nameHistory{replay: &replay{files: map[foldermsg.Handle]*replayedFile{}}, above: map[string]bool{}, moves: map[string][]move{}}
+	h := nameHistory{replay: &replay{files: map[foldermsg.Handle]*replayedFile{}, generations: map[foldermsg.Generation]bool{}}, above: map[string]bool{}, moves: map[string][]move{}}
 	for _, c := range changes {
 		if c.Op != foldermsg.Skip && c.File.Handle != 0 {
 			h.add(c)
 		}
 	}
 	for _, f := range h.files {
-		if err := s.findReplayed(f); err != nil {
+		if err := s.findReplayed(h.replay, f); err != nil {
 			return nil, err
 		}
 	}
@@ -128,6 +128,7 @@ func (h *nameHistory) add(c foldermsg.Change) {
 		f.writes = append(f.writes, c)
 	case foldermsg.Create:
 		h.give(f, from, c.Number)
+		f.generation, h.generations[c.Generation] = c.Generation, true
 	case foldermsg.Remove:
 		f.take(from, c.Number)
 	case foldermsg.Link:
@@ -210,9 +211,9 @@ func (h *nameHistory) move(f *replayedFile, from, to string, number uint64) {
 }
 
 // findReplayed looks for a file under all its names.
-func (s *server) findReplayed(f *replayedFile) error {
+func (s *server) findReplayed(r *replay, f *replayedFile) error {
 	for i, name := range f.names {
-		found, err := s.lookFor(f, name.path)
+		found, err := s.lookFor(r, f, name.path)
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.hostPath(name.path), err)
 		} else if found.exists() {
@@ -223,12 +224,12 @@ func (s *server) findReplayed(f *replayedFile) error {
 }
 
 // lookFor returns the zero status unless a file has a name now. It notes its present id, since a reboot may give a disk another number.
-func (s *server) lookFor(f *replayedFile, path string) (status, error) {
+func (s *server) lookFor(r *replay, f *replayedFile, path string) (status, error) {
 	p, err := s.locate(path)
 	defer p.close()
 	if err != nil && !isOutOfReach(err) && err != unix.ENAMETOOLONG {
 		return status{}, err
-	} else if !p.found.exists() || p.found.id.Inode != f.id.Inode || p.found.id.Birth != f.id.Birth {
+	} else if !p.found.exists() || p.found.id.Inode != f.id.Inode || p.found.id.Birth != f.id.Birth || r.isAnother(f, s.generationOf(p, p.found)) {
 		return status{}, nil
 	}
 	f.id = s.chipID(p.found)

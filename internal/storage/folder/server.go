@@ -74,8 +74,11 @@ type server struct {
 	dirty      *dirtySet
 	refuge     string
 	// locks outlast a session. Their Handles are those of locksJournal.
-	locks        map[foldermsg.Handle]*lockedFile
-	locksJournal uint64
+	locks           map[foldermsg.Handle]*lockedFile
+	banner          *os.File // see showBanner
+	locksTerm       uint64
+	keepsLocksUntil time.Time // while it stands by
+	locksJournal    uint64
 	*session
 }
 
@@ -236,7 +239,8 @@ func (s *server) converse(ctx context.Context) error {
 	arrivals := listen(ctx, s.link)
 	s.offered = s.config.Now()
 	err := s.send(ctx, foldermsg.Serve{
-		Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Linger > 0, Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
+		Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Linger > 0, MayBeLost: s.config.Ahead,
+		Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
 	})
 	if err == nil {
 		err = s.takeShares(ctx)
@@ -287,9 +291,7 @@ func (s *server) converse(ctx context.Context) error {
 		case large := <-s.copied:
 			err = s.endLargeFetch(ctx, large)
 		case <-s.stoodBy:
-			if !s.serving {
-				s.dropLocks(anyLock)
-			}
+			s.standBy()
 		case <-releaseDue:
 			releaseDue, err = nil, s.releaseLater(ctx)
 		case <-syncDue:
@@ -361,7 +363,7 @@ func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan ar
 func (s *server) handle(ctx context.Context, message any) error {
 	switch m := message.(type) {
 	case foldermsg.Standby:
-		s.stoodBy = time.After(claimWithin) // the one before it may only be its dead forerunner
+		s.stoodBy, s.keepsLocksUntil = time.After(0), time.Now().Add(claimWithin) // the one before it may only be its dead forerunner
 		return nil
 	case foldermsg.ServedElsewhere:
 		for _, share := range s.pool.sharesOf(s) {
@@ -413,9 +415,7 @@ func (s *server) serve(ctx context.Context, request any) error {
 	case foldermsg.Lock:
 		return s.lock(ctx, m)
 	case foldermsg.Hold:
-		err := s.adoptCopies(ctx, m.Open)
-		s.hold(m)
-		return err
+		return s.hold(ctx, m)
 	case foldermsg.Probe:
 		return s.probe(ctx, m)
 	case foldermsg.Locate:

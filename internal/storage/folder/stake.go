@@ -6,7 +6,7 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// While no server can answer, a job is told that it has won a name. The next server must find out whether the host has won it too,
+// While no server is expected, a job is told that it has won a name. The next server must find out whether the host has won it too,
 // although an earlier one may have died between its system call and its record of that. spec/leases is the model.
 
 // mark is given to a file by the very call that makes it, and stays until the ledger has the file's id.
@@ -65,6 +65,17 @@ func (a *attempt) winnerOf(found status) winner {
 		return jobWon
 	}
 	return hostWon
+}
+
+// mayBeMade reports whether an earlier server may have made any part of a change of names, which can then no longer fail.
+func (a *attempt) mayBeMade() bool {
+	if a.earlier == nil || a.blind {
+		return a.blind
+	}
+	p, err := a.locate(a.File.Path)
+	defer p.close()
+	taken, _ := statAt(unix.AT_FDCWD, a.ledger.witness()) // see restoreDirectory
+	return err != nil || taken.isDir() || a.winnerOf(p.found) != hostWon
 }
 
 // checkWon tells the user if the effect of a change is there already, and not by the job's doing, although the job was told that it had won.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
@@ -194,4 +195,24 @@ func TestAMarkThatOutlastsALossOfPowerIsTakenOff(t *testing.T) {
 	create.MadeAt = time.Now().UnixNano()
 	expect(t, "the problems", g.replay([]*foldermsg.Change{create}), "")
 	expect(t, "the mode", g.host("stat -c %a d"), "755\n")
+}
+
+// The job has waited for the next server, so its call can still fail.
+func TestAnAwaitedChangeThatALostServerHadBegunHasOneWinner(t *testing.T) {
+	for script, want := range map[string]abi.Errno{"rm lock": 0, "chmod +t lock": 0, "rm lock; touch lock": abi.ESTALE} {
+		t.Run(script, func(t *testing.T) {
+			g := serving(t, ":")
+			create := staked(g.creating("lock", unix.S_IFREG|0o644), foldermsg.Contested)
+			create.Awaited = true
+			again := *create
+			g.succeed(create)
+			g.keepRecords(1)
+			g.host(script)
+			again.Number = create.Number
+			if r := g.serve().change(&again); r.Errno != want || r.Problem+r.Note != "" {
+				t.Errorf("the result is %+v", r)
+			}
+			expect(t, "the file", g.host("stat -c %a lock"), "644\n")
+		})
+	}
 }

@@ -59,7 +59,7 @@ func (a *attempt) alignView(t foldermsg.Target) *view {
 		return &view{handle: t.Handle, base: t.Content, size: t.Seen.Version.Size, conflicted: v != nil && v.conflicted}
 	case expected.Version != (foldermsg.Version{}) && expected.Version.Size == 0:
 		return &view{handle: t.Handle}
-	case v == nil, v.handle != t.Handle, t.Elsewhere:
+	case v == nil, v.handle != t.Handle, t.Elsewhere, t.Overtaken:
 		return nil
 	case expected != a.ledger.left[t.Handle]: // the chip has taken a version of the host's, and not its bytes
 		return nil

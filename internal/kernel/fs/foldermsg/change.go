@@ -35,6 +35,8 @@ type Target struct {
 	Elsewhere bool
 	// Written says that jobs have changed the file, so the chip may have its bytes and no Content.
 	Written bool
+	// Overtaken says that it has taken a version of the host's since then. Seen need not show that, if two servers have told of it.
+	Overtaken bool
 	// Content, if it is not zero, names the bytes of the version that was seen.
 	Content image.Hash
 }
@@ -112,14 +114,16 @@ const (
 type Change struct {
 	Number uint64
 	Op     Op
-	// Awaited says that the change has not happened on the chip, and may fail. One that is sent again never is.
+	// Awaited says that the change has not happened on the chip, and may fail. A server ignores that if an earlier one may have made it.
 	Awaited bool
 	Stake   Stake
 	// MadeAt, in a change that is sent again, is when an earlier server said that it had met nothing of the host's. Otherwise it is 0.
 	MadeAt int64
 	// LeftCtime goes with MadeAt. It is the Ctime in which the latest such server left File, by the host's own clock, or 0.
 	LeftCtime int64
-	File, To  Target
+	// Generation, in a Create that is sent again, is that of its latest Result.
+	Generation Generation
+	File, To   Target
 
 	Offset, Size int64
 	Data         []byte
@@ -137,6 +141,9 @@ type Change struct {
 	Xattrs     image.Xattrs
 }
 
+// A Generation tells apart the files that have had one FileID, on a file system that has no times of birth. Elsewhere it is zero.
+type Generation uint64
+
 // A Result says that programs on the host can see a Change.
 type Result struct {
 	Number uint64
@@ -147,6 +154,8 @@ type Result struct {
 	// File and To are the files that those Targets stood for, as the change has left them. The Version is zero if the
 	// file has anything in it that the chip has not seen, as after an append that followed one of the host's. A Listing then tells of it.
 	File, To State
+	// Generation is that of the file which a Create has made.
+	Generation Generation
 	// Dirs are the versions in which a change of names has left the directories of File and To.
 	Dirs [2]Version
 	// DirMtimes are their times, by the chip's clock, or 0.

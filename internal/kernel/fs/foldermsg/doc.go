@@ -70,7 +70,7 @@
 // not as the change presumes: a name stands for another file than its Target has, or for none, or its directory is another.
 // The gateway then lists those names and tries again. Versions do not matter to an awaited change.
 //
-// Changes of bytes and attributes are written behind, up to 25 ms late, and so are all changes while there is no server. Those have
+// Changes of bytes and attributes are written behind, up to 25 ms late, and so are all changes while no server is expected. Those have
 // happened on the chip, and cannot fail:
 //
 //   - If one would overwrite, cut, remove or replace another file or version than its Target has, the server first keeps the host's
@@ -118,7 +118,7 @@
 // A server that leaves Pings unanswered is Dismissed: after 15 seconds, or 3 if another is standing by.
 // When a server detaches or is dismissed, its locks count as lost, unless the next says that it has Kept them,
 // or it had been asked to give them up and the Results show that it made all the changes before that.
-// Jobs go on from what the chip has, and their changes are kept.
+// Jobs go on from what the chip has, and their changes are kept. But changes of names stay Awaited, and syncs wait, while the next server is expected.
 // The next server is sent those, then the locks that jobs hold, and then a List of each directory that they have used. The
 // gateway itself reports a conflict if a lock cannot be had again, if a file that was locked or was read under a lock has changed,
 // or if a job has used a file or a name after the host changed it.

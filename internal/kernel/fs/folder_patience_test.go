@@ -1,0 +1,92 @@
+package fs
+
+import (
+	"testing"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node/nodetest"
+)
+
+// killLingering is kill for a server of the chip's own.
+func (c *liveChip) killLingering(s *fakeServer, mayBeLost bool) {
+	f := gatewayPart.Of(c.Nodes[testGateway]).find(s.folder)
+	f.lingers, f.mayBeLost = true, mayBeLost
+	c.kill(s)
+}
+
+func (c *liveChip) startExclusive(name string) *nodetest.Call {
+	return c.Start(2, c.path(name).closing(abi.O_WRONLY|abi.O_CREAT|abi.O_EXCL, &caps.Write{Bytes: []byte("job")}))
+}
+
+func TestANameIsNotWonWhileAServerIsExpected(t *testing.T) {
+	for _, sent := range []bool{false, true} {
+		oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+			c.wantText(2, "/a/f", "old")
+			c.rest()
+			call := c.startExclusive("/a/lock")
+			for sent && c.DeliverAny(c.random) {
+			}
+			c.killLingering(s, false)
+			c.host.write("lock", "host")
+			if c.pass(2 * stallPatience); c.finishes(call) {
+				t.Errorf("with no server, the call gave %v", call.Err)
+			}
+			if c.attach(s); !c.finishes(call) || call.Err != abi.EEXIST {
+				t.Errorf("the call gave %v", call.Err)
+			}
+			c.wantProblem("")
+			c.wantOnHost("lock", "host")
+		})
+	}
+}
+
+func TestAJobGoesOnIfItsFoldersHostStaysLost(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.wantText(2, "/a/f", "old")
+		c.killLingering(s, true)
+		call := c.startExclusive("/a/new")
+		if c.finishes(call) {
+			t.Error("the call did not wait")
+		}
+		if c.pass(stallPatience); !c.finishes(call) || call.Err != nil {
+			t.Fatalf("the call is done: %v, with %v", call.Done, call.Err)
+		}
+		c.attach(s)
+		c.wantProblem("")
+		c.wantOnHost("new", "job")
+	})
+}
+
+func TestAnFsyncWaitsForAServerThatIsExpected(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		file := c.must(2, c.path("/a/f").opening(abi.O_RDWR)).(caps.Ticket)
+		c.killLingering(s, false)
+		c.must(2, using(file, &caps.Write{Bytes: []byte("job")}))
+		call := c.Start(2, using(file, new(SyncFile)))
+		if c.finishes(call) {
+			t.Errorf("with no server, the call gave %v", call.Err)
+		}
+		if c.attach(s); !c.finishes(call) || call.Err != nil {
+			t.Errorf("the call is done: %v, with %v", call.Done, call.Err)
+		}
+		c.wantOnHost("f", "job")
+		file.Drop(c.Nodes[2])
+	})
+}
+
+func TestAWaitForAServerCanBeInterrupted(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.wantText(2, "/a/f", "old")
+		c.killLingering(s, false)
+		call := c.startExclusive("/a/new")
+		c.rest()
+		if call.Task.Interrupt(); !c.finishes(call) || call.Err != abi.ERESTARTNOINTR {
+			t.Errorf("the call is done: %v, with %v", call.Done, call.Err)
+		}
+		c.attach(s)
+		if c.wantProblem(""); c.host.find("new") != nil {
+			t.Error("the host has the file")
+		}
+	})
+}
