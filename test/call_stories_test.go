@@ -1,0 +1,120 @@
+package test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A callStory is lines for testdata/caller.c. overlaps gives the second job the folder above the first's.
+type callStory struct {
+	overlaps bool
+	steps    []callStep
+}
+
+// A callStep with no calls ends its program. A later step starts another.
+type callStep struct{ who, calls string }
+
+// pastStories are the short forms of random ones that have failed.
+var pastStories = map[string]callStory{
+	"two folders write what the host has open": {true, []callStep{
+		{"job 1", "put a wct 3 100 0"}, {"host", "open 0 a b"}, {"job 2", "put a wct 2 9000 0"}, {"job 1", "put a wct 1 5 0"}, {"host", "tree . 2"}, {who: "job 2"}, {who: "job 1"}}},
+	"one folder changes and removes what another has open": {true, []callStep{
+		{"job 1", "open 0 a bc;open 1 b bc"}, {"job 2", "chmod a 0600;remove a;put b wc 1 5 0;put c wc 2 5 0;rename c b 0"}, {"job 1", "fstat 0;read 1"}, {who: "job 2"}, {who: "job 1"}}},
+	"a cut after a store that two folders have told of": {true, []callStep{
+		{"host", "put a wc 3 1 12287;open 2 a b;map 0 2;store 0 1 4096"}, {"job 2", "put a wc 2 5000 0"}, {"host", "store 0 1 4096"}, {"job 2", "stat a"}, {"job 1", "stat a"},
+		{"job 2", "put a wct 3 5 0"}, {"host", "tree . 2"}}},
+	"a cut after a store to a file that was only listed": {false, []callStep{
+		{"host", "mkdir e"}, {"job 1", "stat e/a"}, {"host", "put e/b wc 3 1 12287;open 2 e/b b;map 0 2"}, {"job 1", "stat d"}, {"host", "sleep 20;store 0 1 0"},
+		{"job 1", "put e/b wct 1 100 0"}, {"host", "tree e 1"}}},
+	"a read lock after the mode forbids reading": {false, []callStep{{"job 1", "open 0 a bc"}, {"host", "open 0 a b;chmod a 0200"}, {"job 1", "lock 0 0 0"}, {"host", "lock 0 1 0"}}},
+}
+
+var plainCalls = []string{
+	"put {file} wct {byte} {size} 0", "put {file} wct {byte} {size} 0", "put {file} wca {byte} {size} 0", "put {file} wc {byte} {size} {offset}",
+	"cat {file}", "cat {file}", "stat {file}", "tree . {depth}", "remove {file}", "rename {file} {file} {how}",
+	"put {file}~ wct {byte} {size} 0;rename {same}~ {same} 0", "chmod {file} {mode}",
+}
+
+// callTopics are what some stories have beside those. Calls that begin with "host:" are only the host's.
+var callTopics = map[string][]string{
+	"directories": {"mkdir {dir}", "mkdir {dir}", "rmdir {dir}", "rename {dir} {dir} {how}", "tree {dir} {depth}",
+		"remove {dir}/a;remove {same}/b;rmdir {same};mkdir {same}"},
+	"descriptors": {"open {slot} {file} {flags}", "open {slot} {file} {flags}", "open {slot} {file} {flags}", "close {slot}", "read {slot}", "read {slot}", "fstat {slot}",
+		"write {slot} {byte} {size}", "pwrite {slot} {byte} {size} {offset}", "ftruncate {slot} {offset}", "fallocate {slot} {fallocate} {offset} {size}",
+		"fsync {slot}", "fchmod {slot} {mode}"},
+	"mappings": {"put {file} wc {byte} 1 12287;open 2 {same} b;map {slot} 2", "put {file} wc {byte} 1 12287;open 2 {same} b;map {slot} 2;close 2",
+		"store {slot} {byte} {page}", "store {slot} {byte} {page}", "store {slot} {byte} {page}", "load {slot} {page}", "load {slot} {page}", "msync {slot}", "unmap {slot}"},
+	"times":  {"utimens {file} {time}", "put {file} wct {byte} 5 0;utimens {same} 1000", "futimens {slot} {time}1"},
+	"links":  {"link {file} {file}", "link {file} {file}", "symlink {name} {file}"},
+	"locks":  {"open {slot} {file} bc", "flock {slot} {flock}", "lock {slot} {lock} {offset}"},
+	"rights": {"chmod {file} {bare}", "chmod {file} {mode}"},
+	"outside": {"host:rename {file} ../../outside/a 0", "host:rename ../../outside/a {file} 0", "host:rename {dir} ../../outside/d 0", "host:rename ../../outside/d {dir} 0",
+		"host:put ../../outside/a wct {byte} 5 0", "host:put ../../outside/d/{name} wct {byte} 5 0", "host:remove ../../outside/d/{name}"},
+}
+
+var callWords = map[string][]string{
+	"name": {"a", "b"}, "slot": {"0", "1"}, "depth": {"0", "1", "2"}, "how": {"0", "0", "0", "1", "2"},
+	"size": {"1", "5", "5", "5", "100", "4096", "5000", "9000"}, "offset": {"0", "0", "3", "100", "4090", "4096", "8192", "20000"}, "page": {"0", "0", "4096", "8192"},
+	"mode": {"0644", "0755", "0600"}, "bare": {"0444", "0200", "0"}, "time": {"0", "1000", "2000"},
+	"flags": {"r", "b", "bc", "bc", "wc", "wca", "bca", "wct", "bct", "bcx"}, "fallocate": {"0", "1", "3"}, "flock": {"1", "2", "8"}, "lock": {"0", "1", "2"},
+}
+
+var callBlank = regexp.MustCompile(`\{\w+\}`)
+
+func drawCalls(random *rand.Rand) callStory {
+	pick := func(from []string) string { return from[random.IntN(len(from))] }
+	story, calls, has := callStory{overlaps: random.IntN(2) == 0}, slices.Clone(plainCalls), map[string]bool{}
+	for _, topic := range slices.Sorted(maps.Keys(callTopics)) {
+		// When a store moves a file's time is Linux's own affair.
+		// Overlapping folders get unreadable files wrong: see open/ay7-unreadable-file-in-two-folders.
+		leftOut := topic == "times" && has["mappings"] || topic == "rights" && story.overlaps
+		if has[topic] = random.IntN(2) == 0 && !leftOut; has[topic] {
+			calls = append(calls, callTopics[topic]...)
+		}
+	}
+	if !has["times"] { // xfs keeps the time if the length stays, and others do not
+		calls = append(calls, "truncate {file} {offset}")
+	}
+	dirs := []string{".", "d"}
+	if has["directories"] {
+		dirs = append(dirs, "e", "d/d", "d/e", "e/d")[:2+random.IntN(5)]
+	}
+	for _, dir := range dirs[1:] {
+		story.steps = append(story.steps, callStep{"host", "mkdir " + dir})
+	}
+	var same string
+	fill := func(blank string) string {
+		switch word := strings.Trim(blank, "{}"); word {
+		case "byte":
+			return fmt.Sprint(1 + random.IntN(3)) // few, so that a byte is often what it was once before
+		case "file":
+			same = pick(dirs) + "/" + pick(callWords["name"])
+		case "dir":
+			same = pick(dirs[1:])
+		case "same":
+		default:
+			return pick(callWords[word])
+		}
+		return same
+	}
+	for range 80 {
+		step := callStep{who: pick([]string{"host", "job 1", "job 2"})}
+		var line []string
+		for length := 1 << random.IntN(4); len(line) < length; {
+			if call, isHosts := strings.CutPrefix(pick(calls), "host:"); !isHosts || step.who == "host" {
+				line = append(line, callBlank.ReplaceAllStringFunc(call, fill))
+			}
+		}
+		if step.who == "host" || random.IntN(20) > 0 {
+			step.calls = strings.Join(line, ";")
+		}
+		story.steps = append(story.steps, step)
+	}
+	const all = "tree . 2"
+	story.steps = append(story.steps, callStep{"job 1", all}, callStep{who: "job 1"}, callStep{who: "job 2"}, callStep{"host", all}, callStep{"job 1", all}, callStep{who: "job 1"})
+	return story
+}
