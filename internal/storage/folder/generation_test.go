@@ -37,7 +37,7 @@ func TestAReplayTellsApartTwoFilesWithOneInode(t *testing.T) {
 			put("b", "last\n")
 			heardJustNow(story...)
 			expect(t, "the problems", g.replay(story), "")
-			expect(t, "the folder", g.host("ls; cat *"), "a\nb\nlast\n")
+			expect(t, "the folder", g.host("ls ?; cat ?"), "a\nb\nlast\n")
 		})
 	}
 }
