@@ -11,13 +11,13 @@ But a job must outlive its client, and a detached build must finish.
 | Always fail | It would fail there |
 | Wait only for `O_EXCL` and `fsync` | `cp`, `install`, `tar` and `mkstemp` use the first, and git and SQLite the second |
 | Tell a lock from a temporary file by its name or mode | A guess, and `mkdir` has nothing to go by |
-| **Wait whenever a server is expected** | Chosen. No numbers were taken: only this was built |
+| On one host, wait with no bound | Built, and taken back: a folder that has moved during `down` gets no server, and its job is promised to go on |
+| **Wait whenever a server is expected** | Chosen. No numbers were taken |
 
 ## The rule
 | the last server was | changes of names, and syncs |
 |---|---|
-| the `folder_server` of a chip of one host | wait for the next, which needs no client. A build could not finish without it anyway, since nothing is fetched ahead |
-| that of one of several hosts | wait for 10 seconds, in which it is restarted or the client takes over. The host then counts as lost |
+| a `folder_server` | wait for 10 seconds, in which it is restarted or the client takes over. The folder then counts as deserted |
 | a `folder_server` that is there, but the changes wait for an overlapping folder that has none | likewise |
 | a client | go on, unless another stands by |
 

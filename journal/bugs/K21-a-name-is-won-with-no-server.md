@@ -10,4 +10,4 @@
 
 **Tests** `TestAJobLosesANameThatTheHostWinsWhileTheServerRestarts`, `TestANameIsNotWonWhileAServerIsExpected`, `TestAnAwaitedChangeThatALostServerHadBegunHasOneWinner`, and `impatient` in `spec/leases`.
 
-**Cost** A job pauses while its server restarts, and for 10 seconds more when its folder's host is lost. On one host, a job whose folder the next server cannot find waits for `attach`.
+**Cost** A job pauses while its server restarts, and for 10 seconds more when its folder's host is lost.

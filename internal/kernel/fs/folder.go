@@ -74,9 +74,8 @@ type folder struct {
 	servers             []machine.Peer
 	privileged, lingers bool
 	questions           []*question
-	// mayBeLost is as in the last Serve, and leftAt is when the last server left.
-	mayBeLost bool
-	leftAt    int64
+	// leftAt is when the last server left.
+	leftAt int64
 	// partial is the beginning of a Listing that comes in parts.
 	partial *foldermsg.Listing
 	// batch has those that wait for the next.

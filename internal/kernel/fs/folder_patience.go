@@ -8,7 +8,7 @@ import (
 
 // Only a server can say that a job has won a name, or that the host's disk has its bytes. spec/leases is the model.
 //
-// Invariant: such a call returns without a server's word only if none will come unless a user or a lost host brings it,
+// Invariant: such a call returns without a server's word only if its client was the server, or none has come back in time,
 // or if it is interrupted when it can no longer be taken back.
 
 // stallPatience is how long a job waits for a server that may never come. One that was killed is back by then.
@@ -22,7 +22,7 @@ func (f *folder) expectsServer(t *node.Task) bool {
 	case f.journal.stalled:
 		return !f.journal.isStuck(t)
 	}
-	return !f.mayBeLost || isPatient(t, f.leftAt)
+	return isPatient(t, f.leftAt)
 }
 
 // isStuck reports whether the journal has been stalled for too long, and has the task woken when it will have been.

@@ -9,9 +9,8 @@ import (
 )
 
 // killLingering is kill for a server of the chip's own.
-func (c *liveChip) killLingering(s *fakeServer, mayBeLost bool) {
-	f := gatewayPart.Of(c.Nodes[testGateway]).find(s.folder)
-	f.lingers, f.mayBeLost = true, mayBeLost
+func (c *liveChip) killLingering(s *fakeServer) {
+	gatewayPart.Of(c.Nodes[testGateway]).find(s.folder).lingers = true
 	c.kill(s)
 }
 
@@ -27,9 +26,9 @@ func TestANameIsNotWonWhileAServerIsExpected(t *testing.T) {
 			call := c.startExclusive("/a/lock")
 			for sent && c.DeliverAny(c.random) {
 			}
-			c.killLingering(s, false)
+			c.killLingering(s)
 			c.host.write("lock", "host")
-			if c.pass(2 * stallPatience); c.finishes(call) {
+			if c.finishes(call) {
 				t.Errorf("with no server, the call gave %v", call.Err)
 			}
 			if c.attach(s); !c.finishes(call) || call.Err != abi.EEXIST {
@@ -44,7 +43,7 @@ func TestANameIsNotWonWhileAServerIsExpected(t *testing.T) {
 func TestAJobGoesOnIfItsFoldersHostStaysLost(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
 		c.wantText(2, "/a/f", "old")
-		c.killLingering(s, true)
+		c.killLingering(s)
 		call := c.startExclusive("/a/new")
 		if c.finishes(call) {
 			t.Error("the call did not wait")
@@ -61,7 +60,7 @@ func TestAJobGoesOnIfItsFoldersHostStaysLost(t *testing.T) {
 func TestAnFsyncWaitsForAServerThatIsExpected(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
 		file := c.must(2, c.path("/a/f").opening(abi.O_RDWR)).(caps.Ticket)
-		c.killLingering(s, false)
+		c.killLingering(s)
 		c.must(2, using(file, &caps.Write{Bytes: []byte("job")}))
 		call := c.Start(2, using(file, new(SyncFile)))
 		if c.finishes(call) {
@@ -78,7 +77,7 @@ func TestAnFsyncWaitsForAServerThatIsExpected(t *testing.T) {
 func TestAWaitForAServerCanBeInterrupted(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
 		c.wantText(2, "/a/f", "old")
-		c.killLingering(s, false)
+		c.killLingering(s)
 		call := c.startExclusive("/a/new")
 		c.rest()
 		if call.Task.Interrupt(); !c.finishes(call) || call.Err != abi.ERESTARTNOINTR {

@@ -237,7 +237,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 	if j := &f.journal; m.Ledgers != j.ledgers {
 		j.ledgers, j.mixedThrough = m.Ledgers, j.term+uint64(len(f.servers))
 	}
-	f.servers, f.privileged, f.lingers, f.mayBeLost = append(f.servers, peer), m.Privileged, m.Lingers, m.MayBeLost
+	f.servers, f.privileged, f.lingers = append(f.servers, peer), m.Privileged, m.Lingers
 	if g.noteServer(f, peer, m); len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
 		f.watch(n)

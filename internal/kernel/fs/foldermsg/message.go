@@ -69,8 +69,6 @@ type Serve struct {
 	Privileged bool
 	// Lingers says that it stays when its clients have gone, and that another takes its place if it dies.
 	Lingers bool
-	// MayBeLost says that the chip can outlive its host.
-	MayBeLost bool
 	// Ledgers is the directory in which it records the changes that it makes, or zero.
 	Ledgers FileID
 	// Top is the directory that it has. StandsIn says that the Folder was named for another, or by another user or machine.
