@@ -14,7 +14,7 @@ import (
 )
 
 // The host can give a file a second name where no directory is watched, and write through that. Only a watch of the file itself
-// tells of the new link. From then on it is among the silentFiles. The watch also tells of writes through a link that has since been removed.
+// tells of that. While it has the link it is among the silentFiles.
 //
 // Invariant: when a Check or a Lock is answered, each file in use has such a watch, or has just been looked at.
 
