@@ -30,6 +30,9 @@ var pastStories = map[string]callStory{
 	"a cut after a store to a file that was only listed": {false, []callStep{
 		{"host", "mkdir e"}, {"job 1", "stat e/a"}, {"host", "put e/b wc 3 1 12287;open 2 e/b b;map 0 2"}, {"job 1", "stat d"}, {"host", "sleep 20;store 0 1 0"},
 		{"job 1", "put e/b wct 1 100 0"}, {"host", "tree e 1"}}},
+	"the host stores twice to a removed file": {false, []callStep{
+		{"host", "put a wc 3 3 0"}, {"job 1", "open 0 a r;read 0"}, {"host", "open 2 a b;map 0 2;remove a;store 0 1 0"}, {"job 1", "read 0"},
+		{"host", "store 0 2 0;unmap 0"}, {"job 1", "read 0"}}},
 	"a read lock after the mode forbids reading": {false, []callStep{{"job 1", "open 0 a bc"}, {"host", "open 0 a b;chmod a 0200"}, {"job 1", "lock 0 0 0"}, {"host", "lock 0 1 0"}}},
 }
 

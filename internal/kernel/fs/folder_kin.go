@@ -2,6 +2,7 @@ package fs
 
 import (
 	"maps"
+	"slices"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
@@ -38,7 +39,11 @@ func (j joinMounts) Deliver(n *node.Node, _ node.ID) {
 			if a.kin == nil {
 				a.kin = map[uint32][]folderMount{}
 			}
-			maps.DeleteFunc(a.kin, func(mount uint32, _ []folderMount) bool { return g.mounts[mount] == nil })
+			for _, mount := range slices.Sorted(maps.Keys(a.kin)) {
+				if g.mounts[mount] == nil {
+					delete(a.kin, mount)
+				}
+			}
 			a.kin[m.Mount] = j.Mounts
 		}
 	}

@@ -184,6 +184,9 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		name := fileOf(m.File)
 		if file := g.files.Get(name); file != nil && r.round.Len() == 0 {
 			file.sharing.users, file.sharing.behind = cmp.Or(m.Users, file.sharing.users), hasOtherBytes(file.seen.Version, m.Stat.Version)
+			if m.Silent && g.hasLeft(name) {
+				g.fetch(n, f, name).forOpenFile = true
+			}
 			if m.InFolder && (g.hasLeft(name) || !f.name.Sparse) { // the chip may have that name from another folder
 				g.trace(n, f, name)
 			}

@@ -154,6 +154,16 @@ func (s *server) reread(p place) error {
 		return err
 	}
 	defer f.close()
+	return s.rereadOpen(f, c)
+}
+
+// hasSilentChange is reread for a file that has no name. It reports whether the chip is to fetch that again.
+func (s *server) hasSilentChange(f file) bool {
+	c := s.copies[f.id]
+	return c.doubtful && c.version == f.version && f.size() <= rereadMaxSize && s.rereadOpen(f, c) == nil && s.copies[f.id].outdated
+}
+
+func (s *server) rereadOpen(f file, c fileCopy) error {
 	r, err := f.reopen(unix.O_RDONLY)
 	if err == unix.EACCES { // the doubt stays until it can be read
 		return nil
@@ -176,7 +186,7 @@ func (s *server) reread(p place) error {
 	if !same {
 		c = fileCopy{version: c.version, silentChanges: c.silentChanges + 1, outdated: true}
 	}
-	s.copies[p.found.id] = c
+	s.copies[f.id] = c
 	return nil
 }
 

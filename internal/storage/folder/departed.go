@@ -75,7 +75,8 @@ func (s *server) reportNameless(ctx context.Context) error {
 		if st.links == 0 && held.users != foldermsg.NoUsers {
 			held.users = cmp.Or(s.usersOf(handle, f, !was.removed), held.users)
 		}
-		if held.users == was.users && (!held.nameless || was.nameless && st.version == was.version) {
+		silent := held.nameless && s.hasSilentChange(f)
+		if !silent && held.users == was.users && (!held.nameless || was.nameless && st.version == was.version) {
 			continue
 		}
 		stat, err := s.describe(f.fd, "", st)
@@ -83,7 +84,7 @@ func (s *server) reportNameless(ctx context.Context) error {
 			*held = was
 			continue
 		}
-		if err := s.send(ctx, foldermsg.Written{File: handle, Stat: stat, Users: held.users, InFolder: path != ""}); err != nil {
+		if err := s.send(ctx, foldermsg.Written{File: handle, Stat: stat, Users: held.users, InFolder: path != "", Silent: silent}); err != nil {
 			return err
 		}
 	}

@@ -240,9 +240,11 @@ type Located struct {
 
 // Written comes unasked, when a file that is held has changed or has other users, and no Listing tells of it.
 type Written struct {
-	File  Handle
-	Stat  Stat
-	Users Users
+	// Silent says that its bytes have changed, and its times have not.
+	Silent bool
+	File   Handle
+	Stat   Stat
+	Users  Users
 	// InFolder says that it has a name in the folder, of which the chip has not been told.
 	InFolder bool
 }
