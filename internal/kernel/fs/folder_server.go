@@ -184,6 +184,9 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		name := fileOf(m.File)
 		if file := g.files.Get(name); file != nil && r.round.Len() == 0 {
 			file.sharing.users, file.sharing.behind = cmp.Or(m.Users, file.sharing.users), hasOtherBytes(file.seen.Version, m.Stat.Version)
+			if m.Silent && g.hasLeft(name) {
+				g.fetch(n, f, name).forOpenFile = true
+			}
 			if m.InFolder && (g.hasLeft(name) || !f.name.Sparse) { // the chip may have that name from another folder
 				g.trace(n, f, name)
 			}
@@ -252,7 +255,8 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 	delete(f.naming.tops, peer)
 	f.servers = slices.DeleteFunc(f.servers, func(other machine.Peer) bool { return other == peer })
 	if served {
-		f.loseLocks()
+		g.loseLocks(f)
+		f.leftAt = n.Now()
 		j := &f.journal
 		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
 		f.batch, f.restless = nil, nil
@@ -283,10 +287,9 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 // reachable reports whether what is sent to the folder's server now can expect an answer.
 func (f *folder) reachable() bool { return len(f.servers) > 0 && !f.journal.stalled }
 
-// goOnAlone ends the waits for what has not been sent, since it will not be for now.
+// goOnAlone ends the questions that have not been sent, since they will not be for now.
 func (g *gateway) goOnAlone(f *folder) {
 	f.absence.missed = f.absence.missed || len(f.directories) > 0
-	f.journal.stopAwaiting()
 	f.questions = slices.DeleteFunc(f.questions, func(q *question) bool {
 		if !q.sent {
 			q.done, q.err = true, errAbsent
