@@ -42,5 +42,6 @@ func TestAStdinFileUnderExecIsAFile(t *testing.T) {
 	job := chip.Binary.Path + " exec --timeout 2m --dir . --state " + chip.State + " " + program
 	expect(t, "reads under signals", onHost(t, t.TempDir(), "truncate -s 20000000 f; "+job+" stdin harried <f"), "20000000 ")
 	expect(t, "mappings around a write by name", onHost(t, t.TempDir(), "echo abc >f; "+job+" stdin map overwrite f map <f"), "abc 1 Obc ")
+	expect(t, "the same with its time kept", onHost(t, t.TempDir(), "echo abc >f; "+job+" stdin overwrite f date f map patch f date f map <f"), "1 0 Obc 1 0 OPc ")
 	expect(t, "such a mapping under signals", onHost(t, t.TempDir(), "seq 2000000 | tr -d '\\n' >f; "+job+" stdin overwrite f timer map <f"), "1 O23 ")
 }

@@ -68,6 +68,8 @@ int main(int argc, char **argv) {
             int named = open(*next++, O_RDWR);
             tell(close(3) ?: flock(named, LOCK_EX | LOCK_NB));
         } else if (IS("overwrite")) tell(write(open(*next++, O_WRONLY), "O", 1));
+        else if (IS("date")) tell(utimensat(AT_FDCWD, *next++, (struct timespec[2]){{1}, {1}}, 0));
+        else if (IS("patch")) tell(pwrite(open(*next++, O_WRONLY), "P", 1, 1));
         else if (IS("stdout")) dup2(1, 3);
         else if (IS("stdin")) dup2(0, 3);
         else if (IS("long")) tell(write(3, memset(buffer, 'x', sizeof buffer), sizeof buffer));

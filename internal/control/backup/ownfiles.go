@@ -89,9 +89,7 @@ func askView(ctx context.Context, c *chip.Chip, request message.ReadView) (link,
 
 // IsCovered reports whether a clean path of a job's is in a named volume, a folder of the host's, or a /var/tmp that it has moved.
 func IsCovered(view message.View, file string) bool {
-	return view.VarTmp != "" && hostfile.Within(file, view.VarTmp) ||
-		slices.ContainsFunc(view.Folders, func(top string) bool { return hostfile.Within(file, top) }) ||
-		slices.ContainsFunc(view.Volumes, func(m message.Mount) bool { return hostfile.Within(file, m.Guest) })
+	return slices.ContainsFunc(view.Covered(), func(top string) bool { return hostfile.Within(file, top) })
 }
 
 // putOwn takes a change to the tree that a job has at top.

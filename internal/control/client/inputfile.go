@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/kernel/job/message"
 )
 
@@ -136,12 +138,14 @@ func (s *session) inspectInput(ctx context.Context, m message.InspectOutput) mes
 // measureInput answers a Measure.
 func (s *session) measureInput(ctx context.Context) {
 	now := describeInput(s.job.Stdin)
+	var stat unix.Stat_t
 	if f := s.inputFile; f != nil {
 		f.mu.Lock()
 		now.Some = now.Size > f.offset()
+		now.Regular = now.Regular && unix.Fstat(int(f.file.Fd()), &stat) == nil
 		f.mu.Unlock()
 	}
-	if grown := s.input.measured(ctx, now); grown {
+	if grown := s.input.measured(ctx, now, stat.Ctim.Nano()); grown {
 		go s.input.run(ctx, s.inputFile, true)
 	}
 }
@@ -184,13 +188,13 @@ func (s *summer) Write(data []byte) (int, error) {
 }
 
 // measured tells the kernel how the file is now, and reports whether it has grown since its end was read.
-func (in *input) measured(ctx context.Context, now message.Source) (grown bool) {
+func (in *input) measured(ctx context.Context, now message.Source, ctime int64) (grown bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	grown = in.ended && in.cutBy == "" && now.Regular && now.Some
 	if grown {
 		in.ended, in.endSent = false, false
 	}
-	in.link.send(ctx, message.Measured{Known: now.Regular, Size: now.Size, Mtime: now.Mtime, More: !in.endSent})
+	in.link.send(ctx, message.Measured{Known: now.Regular, Size: now.Size, Mtime: now.Mtime, Ctime: ctime, More: !in.endSent})
 	return grown
 }

@@ -27,6 +27,8 @@ var oddJobs = []oddJob{
 	{"folder", "--mount FOLDER:/job/src/lib", "make src/lib/out; mv src old; make src/lib/new", map[string]string{"src/lib/new": "src/lib/new"}},
 	{"over-link", "--writable-root --volume d:/opt/d/cache", "make /opt/d/cache/f; rm /link; mv /opt/d /link",
 		map[string]string{"/link/cache/f": "/opt/d/cache/f", "/link/given": "given", "/opt/d": "", "/root/cache": ""}},
+	{"covered-link", "--writable-root --mount FOLDER:/linked/a", "make /linked/z", map[string]string{"/linked/z": "/linked/z"}},
+	{"covered-link-too", "--writable-root --volume f:/linked/a", "make /linked/z", map[string]string{"/linked/z": "/linked/z", "/linked/y": "/linked/z"}},
 	{"var", "--writable-root", "make /var/tmp/shared; mv /var /old; make /var/tmp/own",
 		map[string]string{"/old/tmp/shared": "/var/tmp/shared", "/var/tmp/own": "/var/tmp/own", "/old/tmp/own": ""}},
 	{"no-var", "--writable-root", "mv /var /old", map[string]string{"/var": "", "/old/lib/given": "given"}},
@@ -41,7 +43,8 @@ var oddJobs = []oddJob{
 // withOddJobs returns a chip on which they have finished.
 func withOddJobs(t *testing.T, binary string) site {
 	root, folder := t.TempDir(), t.TempDir()
-	check(t, shell(`cd "$0"; ln -s root link; for d in opt/d root var/lib; do mkdir -p $d; printf given >$d/given; done; cp "$1" guest`, root, guest(t)))
+	check(t, shell(`cd "$0"; ln -s root link; for d in opt/d root var/lib; do mkdir -p $d; printf given >$d/given; done; cp "$1" guest
+		mkdir -p linked/a; echo >linked/a/f; ln linked/a/f linked/y; ln linked/a/f linked/z`, root, guest(t)))
 	s := newChip(t, binary, "--image", root)
 	for _, j := range oddJobs {
 		flags := strings.Fields(strings.ReplaceAll(j.flags, "FOLDER", folder))

@@ -57,8 +57,9 @@ type inputFile struct {
 	copy   *caps.Ticket
 	copied int64
 	mapped bool // the copy may be in use
-	// copiedFrom is the size and mtime of the file when the copy was last begun again.
+	// copiedFrom is the size and ctime of the host's file when the copy was last begun again.
 	copiedFrom [2]int64
+	ctime      int64 // as it was last measured
 }
 
 // openInputFile also returns descriptor 0.
@@ -140,7 +141,7 @@ func (f *inputFile) measured(m message.Measured) {
 		f.source.Size, f.hasPiece = max(0, m.Size), false
 	}
 	if m.Known {
-		f.in.stat.Mtime = m.Mtime
+		f.in.stat.Mtime, f.ctime = m.Mtime, m.Ctime
 	}
 	if m.More {
 		f.in.reopen()
@@ -342,7 +343,7 @@ func (f *inputFile) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 		if err := f.measure(t, &m.measure); err != nil {
 			return vm.Source{}, err
 		}
-		if now := [2]int64{f.source.Size, f.in.stat.Mtime}; now != f.copiedFrom {
+		if now := [2]int64{f.source.Size, f.ctime}; now != f.copiedFrom {
 			f.copied, f.copiedFrom, f.hasPiece = 0, now, false
 		}
 	}

@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs"
@@ -26,6 +27,7 @@ type viewReader struct {
 	peer    machine.Peer
 	view    *message.View // that has yet to be sent
 	places  fs.MountPlaces
+	covered []string  // as the view has them
 	trees   []ownTree // that are left
 	begun   bool      // the first of those
 	sending sending
@@ -70,7 +72,7 @@ func (s *viewReaders) open(n *node.Node, from machine.Peer, m message.ReadView) 
 		}
 	}
 	if n.TellClient(from, view); m.Files && !view.Absent {
-		s.begin(n, from, j)
+		s.begin(n, from, j).covered = view.Covered()
 	}
 }
 
@@ -135,12 +137,17 @@ func (r *viewReader) Serve(t *node.Task) (any, error) {
 		}
 		r.view.MoveMounts(places, r.job.start.Var)
 		n.TellClient(r.peer, *r.view)
-		r.view = nil
+		r.view, r.covered = nil, r.view.Covered()
 	}
 	for ; len(r.trees) > 0; r.trees = r.trees[1:] {
 		if !r.begun {
 			n.TellClient(r.peer, message.OwnTree{Guest: r.trees[0].guest})
-			r.begun = true
+			r.begun, r.sending.heirs = true, map[string]string{}
+			for _, dir := range r.covered {
+				if relative, within := strings.CutPrefix(dir, strings.TrimSuffix(r.trees[0].guest, "/")+"/"); within {
+					r.sending.covered = append(r.sending.covered, relative)
+				}
+			}
 		}
 		if err := r.sending.sendTree(t, r.trees[0].top, r.peer, r.gone); err != nil {
 			return nil, r.job.changed.Wait(t)

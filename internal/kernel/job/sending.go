@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"path"
+	"slices"
+	"strings"
 
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
@@ -19,6 +21,10 @@ const readers = 32
 
 // sending streams what a job has changed in its root to its client.
 type sending struct {
+	// covered are the directories of the tree whose files the client leaves out. heirs has the name that has taken the bytes of one there.
+	covered []string
+	heirs   map[string]string
+
 	credit    int
 	notes     notes
 	failure   string // why the changes are not all there
@@ -153,8 +159,23 @@ func (s *sending) describe(c fs.Change) *message.Change {
 	}
 	return &message.Change{
 		Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Size: c.Size, Target: c.Target, Content: c.Content,
-		UID: c.UID, GID: c.GID, Xattrs: c.Xattrs, Link: c.Link,
+		UID: c.UID, GID: c.GID, Xattrs: c.Xattrs, Link: s.linkOf(c),
 	}
+}
+
+// linkOf is the earlier name of a file by which the client has its bytes, if there is one.
+func (s *sending) linkOf(c fs.Change) string {
+	isCovered := func(name string) bool {
+		return slices.ContainsFunc(s.covered, func(dir string) bool { return strings.HasPrefix(name, dir+"/") })
+	}
+	if !isCovered(c.Link) || isCovered(c.Path) {
+		return c.Link
+	}
+	heir, found := s.heirs[c.Link]
+	if !found {
+		s.heirs[c.Link] = c.Path
+	}
+	return heir
 }
 
 // fetch sets size to 0 once the bytes are here.

@@ -73,3 +73,14 @@ type Unsteady struct{ Path string }
 
 // OwnTree begins the changes to what the job found at a path.
 type OwnTree struct{ Guest string }
+
+// Covered lists the job's named volumes, the folders of the host's, and a /var/tmp that it has moved.
+func (v View) Covered() (dirs []string) {
+	if v.VarTmp != "" {
+		dirs = append(dirs, v.VarTmp)
+	}
+	for _, m := range v.Volumes {
+		dirs = append(dirs, m.Guest)
+	}
+	return append(dirs, v.Folders...)
+}

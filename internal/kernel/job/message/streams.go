@@ -125,6 +125,7 @@ type Measure struct{}
 
 // Measured answers Measure.
 type Measured struct {
+	Ctime       int64
 	Known       bool
 	Size, Mtime int64
 	// More takes back the End of Stdin, since the file has grown.
