@@ -160,9 +160,12 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [round-trips-to-folders.md](round-trips-to-folders.md): what a script pays in a live folder, and why `tar x` stays slow.
 - [one-file-two-roads.md](one-file-two-roads.md): a stream that is also a file of the job's folder, and descriptors that are shared with the host.
 - [when-a-cached-name-is-valid.md](when-a-cached-name-is-valid.md): what the chip may believe of a folder, and why each open asks the host.
+- [which-folder-a-job-gets.md](which-folder-a-job-gets.md): when one server may act for another client's job.
+- [waiting-for-a-folders-server.md](waiting-for-a-folders-server.md): which calls wait for a server that is gone, given that a detached build must finish.
 - [carried-files.md](carried-files.md): how an archive carries the files that only a job has.
 
 ## Knowing that it works
+- [known-limits-and-leads.md](known-limits-and-leads.md): what has become of each limit and suspicion that was listed at 0b1bbdee.
 - [failed-write-backs.md](failed-write-backs.md): when bytes count as on a disk, given that Linux reports a failure only once.
 - [bugs/](bugs/README.md): each bug that has been found since a93e484, with its cause, its fix and its test.
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
