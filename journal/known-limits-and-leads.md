@@ -103,7 +103,7 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 | K95 | `rookery check` excuses the note of a lost folder server whenever one can have died | Not tried |
 | K96 | The kills at every step of a lodging run in the simulator only, no longer on real processes | The scene is played on real processes again. It passed 20 runs of 20 |
 | K97 | `tst-thread-affinity-pthread2`, `clock_gettime04`, `shm_open_23-1` and Go's `TestTimeVDSO` fail now and then, on crowded hosts | Not tried |
-| K98 | No full run of the last submission was green before CI passed it | Not tried |
+| K98 | The last fixes had no second reader, and some checks were not run | Not tried |
 | K99 | Two of 13,000 simulated runs left a grant behind, and one run with mapped files had not ended after 90 s | Not tried |
 | K100 | A crash while a chip's link in the store is remade hides the chip from `image prune` until its next `up` or job | Fixed: the link is renamed over the file. `TestAFollowedLinkIsRemadeInOneStep`. Not shown on the real programs |
 | K101 | An import that removes a damaged store file can race with another that has just mended it | Fixed, with three more readers that had the same race. `TestNoNameIsTakenAwayWhileAnImportGivesNames`, `TestAFileThatIsMendedWhileItIsSentStays`. Not shown on the real programs |
