@@ -11,8 +11,8 @@ So jobs worked [in a copy or as another user](bugs/ab2-new-job-is-served-by-a-st
 | Put the mount namespace in the account | Jobs from two containers with one plain folder would no longer see one tree |
 | **Give each user spare accounts, and have the gateway choose one for each new job** | Chosen. Accounts share nothing already, so only the choice is new (`fs/folder_naming.go`) |
 
-The gateway prefers the account in which that folder, or one on its disk, is in use. So jobs that may overlap see one tree, unless that would be wrong.
-The choice is one step at one kernel, so it has no model in `spec/`. Its price, one more attachment for each folder of a job, was not timed.
+One account is chosen for all folders of a job, and one in which they are in use is preferred. Choosing for each folder apart, and by mounts and times of birth too, gave stale reads (ao1, ao2, ao6) and was undone. So an2 and an3 are open.
+The choice is one step at one kernel, so it has no model in `spec/`. Its price, one more attachment for each job, was not timed.
 
 ## What it does not cover
 - The jobs that have one folder have one journal. `attach --dir` for one of them takes them all to the copy, and another user's `attach` serves them all.

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"rookery/internal/harness/need"
 )
 
@@ -80,59 +78,23 @@ func TestANewJobLacksTheRightsOfOneWhoHasAttachedToAnEarlier(t *testing.T) {
 	expect(t, "the output", run(t, boundByModes(t, m.command(t, "cat shut 2>/dev/null || echo refused", "--dir", dir))), "refused\n")
 }
 
-func TestAJobHasItsOwnClientsMounts(t *testing.T) {
+func TestAFolderThatLingersTakesAnotherClientsMount(t *testing.T) {
 	t.Parallel()
 	need.Root(t, "to mount with the chip's own rights")
 	needMounts(t)
-	const look = "echo sub/*; touch new 2>/dev/null && rm new || echo refused"
-	m := localMachine(t)
-	for name, c := range map[string]struct{ mount, want string }{
-		"one that is read-only": {"mount --bind -o ro p p", "sub/under\nrefused\n"},
-		"one in the folder":     {"mount -t tmpfs none p/sub; : >p/sub/over", "sub/over\n"},
-	} {
-		for _, order := range []string{"after", "beside", "before"} {
-			t.Run(name+" "+order+" a plain job", func(t *testing.T) {
-				root := folderWith(t, "mkdir -p p/sub; : >p/sub/under")
-				plain := func() { expect(t, "the plain job", m.job(t, look, "--dir", root+"/p").ends(0), "sub/under\n") }
-				switch order {
-				case "after":
-					plain()
-				case "beside":
-					other := m.shell(t, "--dir", root+"/p")
-					defer other.exits(0)
-					other.do(look)
-				}
-				sh := newShell(t, "", func(args ...string) *exec.Cmd {
-					job := in(root, m.client(t, false, "exec", append([]string{"--dir", root + "/p"}, args...)...))
-					return startedBy(t, after(t, c.mount, job), "unshare", "-m")
-				})
-				expect(t, "the job with the mount", sh.do(look), c.want)
-				plain()
-				expect(t, "that job, later", sh.do(look), c.want)
-				sh.exits(0)
-				plain()
-			})
-		}
-	}
+	m, dir := localMachine(t), folderWith(t, "mkdir sub; : >sub/a")
+	m.job(t, "ls sub", "--dir", dir).ends(0)
+	expect(t, "the names", run(t, startedBy(t, m.command(t, "echo sub/*", "--dir", dir), "unshare", "-m")), "sub/a\n")
 }
 
-// Ids have no time of birth on overlayfs.
-func TestANewDirectoryIsNotTakenForARemovedOneOfItsNumber(t *testing.T) {
+func TestAllFoldersOfAJobAreOneTreeAfterAStandIn(t *testing.T) {
 	t.Parallel()
-	root := folderWith(t, "mkdir lower upper work all")
-	if err := unix.Mount("overlay", root+"/all", "overlay", 0, "lowerdir="+root+"/lower,upperdir="+root+"/upper,workdir="+root+"/work"); err != nil {
-		t.Skip("mounting: ", err)
-	}
-	root += "/all"
-	t.Cleanup(func() { must(0, unix.Unmount(root, unix.MNT_DETACH))(t) })
-	m, number := remoteMachine(t), onHost(t, root, "mkdir old; stat -c %i old")
-	m.leave(t, root+"/old", ":", "echo old >product").run()
-	reused := strings.TrimSpace(onHost(t, root, "rmdir old; mkdir $(seq 5000); find . -inum "+number))
-	if reused == "" {
-		t.Skip("the disk has not used the number again")
-	}
-	m.job(t, ":", "--dir", root+"/"+reused).ends(0)
-	expect(t, "the new directory", onHost(t, root, "ls "+reused), "")
+	need.Root(t, "to have two sets of rights")
+	m, dir := localMachine(t), folderWith(t, "mkdir sub")
+	id := strings.TrimSpace(run(t, boundByModes(t, m.command(t, ":", "--detach", "--dir", dir))))
+	run(t, m.client(t, false, "attach", id))
+	const script = "for i in $(seq 20); do echo $i >sub/f; read got </sub/f; test $got = $i; done"
+	run(t, boundByModes(t, m.command(t, script, "--dir", dir, "--mount", dir+"/sub:/sub")))
 }
 
 func TestADetachedJobIsSentItsFolderThoughAnotherClientServesThat(t *testing.T) {

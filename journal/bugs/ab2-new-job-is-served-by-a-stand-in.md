@@ -6,8 +6,8 @@
 
 **Cause** A folder is named by account and inode, and its first server acts for all its jobs. The server that `attach` had given the old job kept that name, and lingered.
 
-**Fix** A client asks the gateway under which of its user's accounts a new job is to have its folder. None is given in which a server has stood in. See [the design](../which-folder-a-job-gets.md).
+**Fix** A client asks the gateway under which of its user's accounts a new job is to have its folder. None is given in which a server has stood in for one of its folders. The first fix chose for each folder apart, and shunned an account for good, which split one job's tree (ao1). See [the design](../which-folder-a-job-gets.md).
 
 **Tests** `TestANewJobIsNotServedInTheCopyThatAnEarlierOneWasCollectedIn`, `TestANewJobLacksTheRightsOfOneWhoHasAttachedToAnEarlier`.
 
-**Cost** One more attachment and round trip to the gateway for each folder of each `exec`. A job that gets a spare account starts with a cold cache.
+**Cost** One more attachment and round trip to the gateway for each `exec` with a folder. A job that gets a spare account starts with a cold cache.

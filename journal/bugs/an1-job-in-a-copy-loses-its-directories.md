@@ -6,7 +6,7 @@
 
 **Cause** The copy went by the first folder's id in the user's one tree, so its directories had two parents, and the first folder two contents.
 
-**Fix** As for [ab2](ab2-new-job-is-served-by-a-stand-in.md): new jobs get another tree, whatever their folder.
+**Fix** As for [ab2](ab2-new-job-is-served-by-a-stand-in.md): while that job runs, new ones get another tree, unless one of their folders is in use in the first.
 
 **Left** A job that was running in the copy or above it before the `attach` still shares that tree.
 

@@ -6,10 +6,8 @@
 
 **Cause** The server kept the first client's descriptor, or took a new one and kept the old mount's id. The chip's cache kept what the first mount had allowed.
 
-**Fix** Jobs share a folder only if they reach it by one mount, or by mounts that have no other beneath it. Read-only mounts have accounts of their own. See [the design](../which-folder-a-job-gets.md).
+**Fix** Only in part: a lingering server takes the mount's id with the new descriptor. The rest is [open](../../test/open/an2-job-has-another-clients-mounts/README.md), also for a mount that is made later (ao3).
 
-**Left** From reading: mounts are not compared between a folder and another that lies in it, nor for `attach`.
+**Failed** Other accounts for clients whose mounts differ. A model that tried to break that found one job's overlapping folders in two trees, with stale reads (ao2), so it was undone.
 
-**Tests** `TestAJobHasItsOwnClientsMounts`.
-
-**Cost** Jobs whose mounts differ see each other's changes as they see the host's.
+**Tests** `TestAFolderThatLingersTakesAnotherClientsMount`.

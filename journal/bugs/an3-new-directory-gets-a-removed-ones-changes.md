@@ -6,8 +6,6 @@
 
 **Cause** Ids have no time of birth on overlayfs, since that changes when a file is first written.
 
-**Fix** A new job's client tells the time of birth all the same. If it differs, and no server has held the directory, the job gets another account.
+**Fix** None: it is open.
 
-**Tests** `TestANewDirectoryIsNotTakenForARemovedOneOfItsNumber`.
-
-**Cost** A job with no client whose folder has been copied up since is served again only by `attach`, and not by a new job there.
+**Failed** Another account if the time of birth differs. A copy-up changes that too, so a second job missed the first one's writes (ao6), and it was undone. A file handle might tell the two apart.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 
 	"rookery/internal/kernel/fs/foldermsg"
@@ -12,24 +11,34 @@ import (
 	"rookery/internal/storage/folder"
 )
 
-// nameFolder asks the gateway which Folder a new job is to have for a directory. The answer stands until the link is closed.
-func (c *Chip) nameFolder(ctx context.Context, dir *os.File) (foldermsg.Folder, folder.Link, error) {
-	survey, err := folder.SurveyOf(dir)
-	if err != nil {
-		return foldermsg.Folder{}, nil, err
+// NameFolders asks the gateway which Folders a new job is to have for its directories. The link is to be closed once they are shared.
+func (c *Chip) NameFolders(ctx context.Context, dirs []*os.File) (names []foldermsg.Folder, _ folder.Link, _ error) {
+	const spares = 64
+	own, question := c.folderAccount(), foldermsg.ChooseAccount{}
+	for number := range uint32(spares) {
+		question.Among = append(question.Among, own.Spare(number, c.Kernels()))
 	}
-	question := foldermsg.ChooseAccount{Among: c.accountsFor(survey), Top: survey.Top, Approach: survey.Approach}
+	for _, dir := range dirs {
+		top, err := folder.IDOf(dir)
+		if err != nil {
+			return nil, nil, err
+		}
+		question.Tops = append(question.Tops, top)
+	}
 	for {
 		link, err := c.dialGateway(ctx, question.Among[0])
 		if err != nil {
-			return foldermsg.Folder{}, nil, err
+			return nil, nil, err
 		}
 		account, err := askAccount(ctx, link, question)
 		if err == nil {
-			return foldermsg.Folder{Account: account, Top: survey.Top}, link, nil
+			for _, top := range question.Tops {
+				names = append(names, foldermsg.Folder{Account: account, Top: top})
+			}
+			return names, link, nil
 		}
 		if link.Close(); err != folder.ErrExpired {
-			return foldermsg.Folder{}, nil, err
+			return nil, nil, err
 		}
 	}
 }
@@ -52,19 +61,4 @@ func askAccount(ctx context.Context, link folder.Link, question foldermsg.Choose
 		return question.Among[m.Index], nil
 	}
 	return 0, fmt.Errorf("the kernel sent an unexpected %T", answer)
-}
-
-// accountsFor gives a few that all jobs try in turn, and one that only those try which reach a directory in the same way.
-// Read-only mounts have their own, since what is cached of a file says whether it may be written.
-func (c *Chip) accountsFor(survey folder.Survey) (accounts []foldermsg.Account) {
-	const common = 8
-	own, first := c.folderAccount(), uint32(0)
-	if survey.ReadOnly {
-		first = common
-	}
-	for number := first; number < first+common; number++ {
-		accounts = append(accounts, own.Spare(number, c.Kernels()))
-	}
-	rare := 2*common + crc32.ChecksumIEEE(fmt.Append(nil, survey))%(foldermsg.MostSpares-2*common)
-	return append(accounts, own.Spare(rare, c.Kernels()))
 }

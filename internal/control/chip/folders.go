@@ -37,14 +37,6 @@ type SharedFolder struct {
 // On a host of a chip that stays up, that host's folder server does it, and goes on without this process for as long as a
 // job has the folder. Anywhere else this process does it, and so it does if that server has other rights than it has itself.
 func (c *Chip) ShareFolder(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
-	if o.Folder == (foldermsg.Folder{}) && o.Sparse == 0 && dir != nil && !c.IsTemporary() {
-		name, choice, err := c.nameFolder(ctx, dir)
-		if err != nil {
-			return SharedFolder{}, err
-		}
-		defer choice.Close() // by then the folder has a server, for which the gateway keeps it
-		o.Folder = name
-	}
 	if !c.IsOutside() && !c.OwnerServes {
 		shared, err := c.shareWithServer(ctx, dir, o, report)
 		if err != errOtherAccount && err != errHostLost {

@@ -71,6 +71,22 @@ func (s *session) shareFolders(ctx context.Context) error {
 	if len(s.folders) == 0 {
 		return nil
 	}
+	if !s.stranger && s.start.Emulated == nil && !s.chip.IsTemporary() {
+		var dirs []*os.File
+		for _, f := range s.folders {
+			if dirs = append(dirs, f.top); f.top == nil {
+				return f.missing
+			}
+		}
+		names, choice, err := s.chip.NameFolders(ctx, dirs)
+		if err != nil {
+			return fmt.Errorf("serving %s: %w", s.folders[0].mount.Dir, err)
+		}
+		defer choice.Close()
+		for i, f := range s.folders {
+			f.mount.Live = names[i]
+		}
+	}
 	limits := s.limits()
 	return parallel.Each(len(s.folders), atOnce, func(i int) error {
 		f := s.folders[i]

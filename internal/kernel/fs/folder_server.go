@@ -31,22 +31,24 @@ func IsFolderServer(n *node.Node, peer machine.Peer, m any) bool {
 
 // servers has the folder that each attachment has offered to serve, or has been given for a new job.
 type servers struct {
-	chosen  map[machine.Peer]*folder
+	chosen  map[machine.Peer][]*folder
 	folders map[machine.Peer]foldermsg.Folder
 }
 
 var serversPart = node.NewPart(func(*node.Node) *servers {
-	return &servers{map[machine.Peer]*folder{}, map[machine.Peer]foldermsg.Folder{}}
+	return &servers{map[machine.Peer][]*folder{}, map[machine.Peer]foldermsg.Folder{}}
 })
 
 // ReceiveFromServer takes in a message from such an attachment, or nil for its end.
 func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 	g, folders, chosen := gatewayPart.Of(n), serversPart.Of(n).folders, serversPart.Of(n).chosen
-	if f := chosen[peer]; f != nil {
+	if given := chosen[peer]; given != nil {
 		if m == nil {
 			delete(chosen, peer)
-			f.naming.chosen--
-			g.tidy(n, f)
+			for _, f := range given {
+				f.naming.chosen--
+				g.tidy(n, f)
+			}
 		}
 		return
 	}
@@ -61,8 +63,8 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 	case foldermsg.ChooseAccount:
 		if _, serves := folders[peer]; serves {
 			return
-		} else if f := g.chooseAccount(n, peer, m); f != nil {
-			chosen[peer] = f
+		} else if given := g.chooseAccount(n, peer, m); given != nil {
+			chosen[peer] = given
 		}
 		return
 	case foldermsg.AskDate:
@@ -241,7 +243,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 		j.ledgers, j.mixedThrough = m.Ledgers, j.term+uint64(len(f.servers))
 	}
 	f.servers, f.privileged, f.lingers = append(f.servers, peer), m.Privileged, m.Lingers
-	if g.noteServer(f, peer, m); len(f.servers) > 1 {
+	if f.noteServer(peer, m); len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
 		f.watch(n)
 	} else {

@@ -18,22 +18,11 @@ func (a Account) Spare(number uint32, kernels int) Account {
 // IsSpareOf is wrong only as seldom as two hashes are close.
 func (a Account) IsSpareOf(own Account) bool { return a-own < MostSpares<<16 }
 
-// An Approach is how a client reaches a directory, beyond what the directory's FileID says.
-type Approach struct {
-	// Mount is Linux's id of the one that it is on.
-	Mount uint64
-	// Plain says that this lets programs run, and has no other beneath the directory. All such show the same files.
-	Plain bool
-	// Birth is the directory's, also where that is left out of ids because it may change.
-	Birth int64
-}
-
-// ChooseAccount asks under which of some Accounts a new job is to have a directory. It is the only message of its attachment,
-// and the choice stands while that lasts, or the folder has a server or a job.
+// ChooseAccount asks under which of some Accounts a new job is to have all its directories. It is the only message of its attachment.
+// They count as in use while that lasts.
 type ChooseAccount struct {
-	Among    []Account
-	Top      FileID
-	Approach Approach
+	Among []Account
+	Tops  []FileID
 }
 
 // AccountChosen answers it. Index is -1 if none will do.
