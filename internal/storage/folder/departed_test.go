@@ -83,3 +83,17 @@ func TestAllServersOfAProcessShareItsDescriptors(t *testing.T) {
 	first.close()
 	expect(t, "that one, once there is room", second.hold(next, f, false), nil)
 }
+
+// If the chip had to fetch it again, the loss of the server meanwhile would fail the job.
+func TestAnAppendToAFileThatTheChipHasRemovedLeavesItKnown(t *testing.T) {
+	g := serving(t, "echo 1 >a; sleep 0.05")
+	g.list(".")
+	target := g.target("a")
+	expect(t, "the hold", g.hold(target), 0)
+	removal := g.removing("a")
+	removal.File = target
+	g.succeed(removal)
+	target.Path = ""
+	result := g.change(&foldermsg.Change{Op: foldermsg.Append, File: target, Offset: 2, Data: []byte("2\n")})
+	expect(t, "the size that the chip knows", result.File.Version.Size, 4)
+}

@@ -336,7 +336,8 @@ func (a *attempt) unlink(p place) error {
 // takeName makes a call that takes a name from a file, if there is one. If the file has other names, it gives its new state.
 func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, call func() error) error {
 	var survivor file
-	if p.found.exists() && !p.found.isDir() && p.found.links > 1 && a.isUnwritten(t, p.found) {
+	lives := p.found.links > 1 || a.handles.open[t.Handle] != nil
+	if p.found.exists() && !p.found.isDir() && lives && a.isUnwritten(t, p.found) {
 		survivor, _ = a.open(p) // without it, the chip learns the new version from a Listing
 		defer survivor.close()
 	}
@@ -355,8 +356,10 @@ func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, 
 	if survivor.exists() {
 		now, err := a.systems.stat(survivor.fd, "")
 		if err == nil && sameWrites(now.version, p.found.version) {
-			a.keepCopy(p.found, now)
-			*state, a.unlinked[now.id] = a.stateOf(now), now.version
+			if a.unlinked[now.id] = now.version; p.found.links > 1 {
+				a.keepCopy(p.found, now)
+				*state = a.stateOf(now)
+			}
 		}
 	}
 	return nil
