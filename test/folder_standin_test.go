@@ -84,7 +84,9 @@ func TestAFolderThatLingersTakesAnotherClientsMount(t *testing.T) {
 	needMounts(t)
 	m, dir := localMachine(t), folderWith(t, "mkdir sub; : >sub/a")
 	m.job(t, "ls sub", "--dir", dir).ends(0)
-	expect(t, "the names", run(t, startedBy(t, m.command(t, "echo sub/*", "--dir", dir), "unshare", "-m")), "sub/a\n")
+	expect(t, "the names", run(t, startedBy(t, m.command(t, "echo sub/*; : >sub/b", "--dir", dir), "unshare", "-m")), "sub/a\n")
+	expect(t, "the host's names", onHost(t, dir, "echo sub/*"), "sub/a sub/b\n")
+	expect(t, "those of a plain job", m.job(t, "echo sub/*", "--dir", dir).ends(0), "sub/a sub/b\n")
 }
 
 func TestAllFoldersOfAJobAreOneTreeAfterAStandIn(t *testing.T) {

@@ -1,10 +1,12 @@
 package test
 
 import (
+	"crypto/rand"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	control "rookery/internal/control/chip"
 	"rookery/internal/control/client"
@@ -31,6 +33,10 @@ func TestARevokedKeyOpensNoHostThatIsCutOff(t *testing.T) {
 	c := newCluster(t, 3, threeKernels)
 	ann := c.addUser("ann")
 	run(t, ann("status"))
+	// Each is a file that only the third host has.
+	kept, laptop := must(store.Open(c.store(2)))(t), must(control.Connect(within(t, 1), c.addresses[2], c.root+"/ann"))(t)
+	before, later := must(kept.Put([]byte(rand.Text())))(t), must(kept.Put([]byte(rand.Text())))(t)
+	must(laptop.Files().Disk().Read(before))(t)
 	c.stop(0)
 	c.stop(1)
 	// The two may have gone on behind a firewall, and revoked the key. The third cannot tell.
@@ -38,6 +44,19 @@ func TestARevokedKeyOpensNoHostThatIsCutOff(t *testing.T) {
 	if said := run(t, ann("status")); !strings.Contains(said, "instance 2: host h2: no kernel answers") {
 		t.Errorf("the user is told:\n%s", said)
 	}
+	fetched := make(chan error, 1)
+	go func() {
+		_, err := laptop.Files().Disk().Read(later)
+		fetched <- err
+	}()
+	job := begin(t, ann("exec", "echo", "waited"))
+	time.Sleep(5 * time.Second) // in which neither must come to anything
+	if len(fetched) > 0 && <-fetched == nil {
+		t.Error("the user has been given a file")
+	}
+	c.start(0)
+	c.start(1)
+	expect(t, "a job that was asked for meanwhile", job.ends(0), "waited\n")
 }
 
 func TestARevokeEndsConnectionsWhileTheRegistrarIsBlocked(t *testing.T) {

@@ -31,15 +31,18 @@ func TestUpMendsRotBeneathTheCache(t *testing.T) {
 		}
 		return len(right) > 2*place
 	})
-	isStored := func() bool {
-		stored := must(exec.Command("dd", "if="+chunk, "iflag=direct", "bs=2M", "count=1").Output())(t)
-		return string(stored) == string(right[:2*place])
+	isStored := func() (bool, error) {
+		stored, err := exec.Command("dd", "if="+chunk, "iflag=direct", "bs=2M", "count=1").Output()
+		return string(stored) == string(right[:2*place]), err
 	}
-	for isStored() { // the journal may have the same bytes
+	for must(isStored())(t) { // the journal may have the same bytes
 		rotSectors(t, disk, diskImage, string(right[place:place+32]), "rot")
 	}
 	run(t, on(t, chip, "up"))
-	waitUntil(t, "the disk has the right bytes", isStored) // one that no log names yet may still be on its way
+	waitUntil(t, "the disk has the right bytes", func() bool { // one that no log names yet may still be on its way
+		stored, err := isStored()
+		return stored && err == nil // the file is made anew
+	})
 }
 
 func TestALostFileOfTheImageIsTakenFromAnyCopy(t *testing.T) {
