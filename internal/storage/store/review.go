@@ -142,7 +142,10 @@ func (t *Tally) Merge(c Claim) error {
 		return err
 	}
 	defer f.Close()
-	if err = unix.Fstat(int(f.Fd()), &st); err == nil && stampOf(&st) != t.of {
+	if err = unix.Fstat(int(f.Fd()), &st); err != nil {
+		return err
+	}
+	if stampOf(&st) != t.of {
 		t.kept, t.Weight = Needs{t.Image: maybeTree}, 0
 		if err = c.store.Unfold(t.kept); err == nil {
 			_, err = t.add(c, keptName)
