@@ -8,7 +8,7 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 umask 022
 
-CGO_ENABLED=0 go build -trimpath -o "$work/rookery" ./cmd/rookery
+CGO_ENABLED=0 go build -trimpath -buildvcs=false -o "$work/rookery" ./cmd/rookery
 version=$("$work/rookery" version | sed 's/^rookery version \([^+]*\)+.*/\1/')
 name=rookery-$version-linux-$(go env GOARCH)
 top=$work/$name
@@ -17,9 +17,9 @@ install -D -m 755 -t "$top/bin" "$work/rookery"
 ln -s rookery "$top/bin/rookery-riscv64"
 install -D -m 644 -t "$top/include" guest/rookery.h
 install -D -m 644 -t "$top/share/doc/rookery" README.md CHANGELOG.md LICENSE
-install -D -m 644 -t "$top/share/doc/rookery/docs" docs/*.*
+install -D -m 644 -t "$top/share/doc/rookery/docs" docs/*.md docs/*.png
 install -D -m 644 -t "$top/share/doc/rookery/chips" chips/*.toml
-install -D -m 644 -t "$top/share/doc/rookery/deploy" deploy/rookery*
+install -D -m 644 -t "$top/share/doc/rookery/deploy" deploy/*.exp deploy/*.sbatch deploy/*.service
 completion() {
 	"$work/rookery" completion "$1" >"$work/completion"
 	install -D -m 644 "$work/completion" "$top/share/$2"

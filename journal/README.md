@@ -139,6 +139,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [leases.md](leases.md): names that did not wait for the host, and why that was taken out.
 - [folder-server.md](folder-server.md): which process serves a folder, the ledger, conflicts, what inotify misses, and what it all costs.
 - [upgrades.md](upgrades.md): carrying a chip across releases by an archive.
+- [another-reader-of-stdin.md](another-reader-of-stdin.md): a read of stdin waits for the host while an allowance lasts.
 - [standard-streams.md](standard-streams.md): a piped stdin is sent ahead without being consumed, and a redirected output is a file to the job.
 - [strict-inputs.md](strict-inputs.md): how chip files, flags and images are read and bounded, and how names are printed.
 - [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.
@@ -158,6 +159,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [a-network.md](a-network.md): the gateway as a client, names by stand-in addresses, and resets on its loss.
 - [views.md](views.md): looking into running jobs, and several users.
 - [round-trips-to-folders.md](round-trips-to-folders.md): what a script pays in a live folder, and why `tar x` stays slow.
+- [before-the-runtime.md](before-the-runtime.md): seeing the streams and signals that Go's runtime hides.
 - [one-file-two-roads.md](one-file-two-roads.md): a stream that is also a file of the job's folder, and descriptors that are shared with the host.
 - [when-a-cached-name-is-valid.md](when-a-cached-name-is-valid.md): what the chip may believe of a folder, and why each open asks the host.
 - [which-folder-a-job-gets.md](which-folder-a-job-gets.md): when one server may act for another client's job.
@@ -166,6 +168,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 
 ## Knowing that it works
 - [known-limits-and-leads.md](known-limits-and-leads.md): what has become of each limit and suspicion that was listed at 0b1bbdee.
+- [verdicts.md](verdicts.md): the latest verdict on each promise.
 - [failed-write-backs.md](failed-write-backs.md): when bytes count as on a disk, given that Linux reports a failure only once.
 - [bugs/](bugs/README.md): each bug that has been found since a93e484, with its cause, its fix and its test.
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.

@@ -20,6 +20,6 @@ The 734 showed an older flaw. A stand-in holds its whole weight before it loads,
 **What is counted** is the lesser of what Go has not released and of the process's anonymous pages. The first alone includes the ballast, which is never touched, and the second the frames of an interpreted guest.
 Pipes, sockets and tables are counted twice, in the heap and in their machine's weight. That errs towards the disk.
 
-**Not tried.** `debug.SetMemoryLimit`: a limit below what is live makes the collector spin, and a kernel's tables have no small bound. Moving frames that are in use to the disk, which would make room for a heap that grows later: windows show those frames, and would all have to be closed.
+**Not tried.** `debug.SetMemoryLimit`: a limit below what is live makes the collector spin, and a kernel's tables have no small bound. Frames that are in use move to the disk since [ad5](bugs/ad5-host-passes-its-memory-after-a-loss.md), which also changed what is counted.
 
-**Tests.** `TestAHostKeepsToItsMemoryThroughManyTakeOvers`, `TestFramesMakeWayForTheHeapsOfLivingInstances`.
+**Tests.** `TestAHostKeepsToItsMemoryThroughManyTakeOvers`, `TestFramesMakeWayForAllLivingProcesses`.

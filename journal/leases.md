@@ -65,5 +65,5 @@ Whatever the rule, the job is told that it has won before the host is asked, and
 So all names are awaited again, and `tar x` and `rm -r` should cost what the column "awaited" says. Fetching ahead and the smaller changes stay.
 
 What also stays is the server's check, now for changes that lose their server or have none. Those were silent if both won. An open for appends takes a file that the host has made meanwhile.
-One case is left, as before: the server dies between noting its intent and its result, and the host makes the same change. To call that a conflict would fail jobs that had no rival (the variant `doubt-conflicts`).
+One case was left, until [deputies](who-won.md#a-deputy): the server dies between noting its intent and its result, and the host makes the same change. To call that a conflict would fail jobs that had no rival.
 A temporary name and a rename would tell the two apart, but the host's programs would see that name, and each change would take two calls. It was not built. [A mark](who-won.md) has since done that for new names.

@@ -19,6 +19,7 @@ written in place and sent to the disk with `fdatasync`, which leaves no new time
 |---|---|
 | Its ctime is over 250 ms later than its last change's Result by both the chip's clock and its own, and its mtime is none of the job's | The host's. A conflict, kept beside it. Appends by both are not one |
 | As in the next row, but its ctime is later than the one that its last change left | The host's too |
+| A program of the host's was known to write it, and the changes would replace any of its bytes | The host's too, since such a program need move no time |
 | Its times and bytes are all the job's, and no change would replace a byte within its old length by another | The job's. Nothing is kept. Unless its inode is as before the changes, a note names it if the replay alters it |
 | Anything else | Either's. It is copied to `$TMPDIR/rookery-results-*`, and a note names the copy |
 
@@ -28,9 +29,12 @@ Why the third row is safe: an edit that changes the length is on the disk only w
 Within the old length the replay then either keeps its bytes or copies the file. Beyond that length, any byte that is not zero or the job's makes it copy the file.
 
 ## What no rule can tell
-Two edits leave the very state that a loss of power leaves with no edit. Neither has any byte of the host's own, and the result is that of the edit coming just before the job's write. So the file is named ([s12](bugs/s12-replay-undoes-the-hosts-edit.md)).
+Two edits leave the very state that a loss of power leaves with no edit. Neither has any byte of the host's own, and the result is that of the edit coming just before the job's write. So the file is named, and in the first case copied ([s12](bugs/s12-replay-undoes-the-hosts-edit.md)).
 - The host writes zeros, or the job's earlier bytes, in place over bytes that the job has just added, and no time reaches the disk.
 - Within the clock's tick of the job's last change, the host cuts off bytes that the job has just added, and sets the mtime back to one of the job's.
+
+The first is now a conflict if the writer had the file open at any of the job's changes, or was reported to the chip. What is left is one that opens the file later, and whose write no server lives to report.
+The chip, the ledger and the disk are then as with no writer at all. So a rule that gives 125 gives it to every build whose machine loses power with a file half written, and builds are promised to outlast that.
 
 The reverse is left too. If the disk kept the job's last write without the time that is set after it, both fell in one tick of the clock, and the chip lacks the old bytes, the state is that of an edit
 of the same length. That is reported as a conflict, and both versions are kept.

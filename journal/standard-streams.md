@@ -48,17 +48,17 @@ The last is the round trip of `fstat`: 0.5 ms for each program that prints. An e
 
 ## What no design avoids
 - **The size of a stream's file while no client answers.** Take two runs that differ only in whether the host appended after the client left. The kernel has the same inputs in both, so it gives the same answer, which is wrong in one, or else it waits or fails.
-  Perl and Python call `fstat` on their streams as they start, so to wait or fail would break the promise that a job goes on without its client.
+  Python calls `fstat` on its streams as it starts, so to wait or fail would break the promise that a job goes on without its client.
   A helper that outlived the client, as a folder's server does, would keep the size true after `--detach`. It was not built, and the argument holds as soon as it, or its host, is lost.
 - **A program that is no client, and reads the pipe at the same moment.** The guest's read and the host's are two steps on two machines, and Linux has no way to put bytes back or to shut a reader out.
   If the host's comes first, a guest that is killed in between loses bytes. If the guest's does, both readers may get them. The second can be noticed, and gives 125.
-  This case has got worse: it used to give each byte to one reader. Reading on demand would make it rare, at the cost in the first table.
+  This case has got worse: it used to give each byte to one reader. [Reading on demand](another-reader-of-stdin.md) has since made it rare.
 - **Keys that are typed at a job's own terminal, and not read.** The job's terminal must have each key at once, to echo it and to act on Ctrl-C. A terminal cannot be looked into, and `TIOCSTI`, the only way to put keys back, can be switched off since Linux 6.2.
 - **A Ctrl-D in the instant when the terminal changes modes.** No call both changes the modes and counts the keys. The client now reads an unfinished line just after the change, and takes its special keys for quoted.
   So the doubt covers those few system calls, where it covered all the time before the job began. A paste that is still arriving is recognized, and left unquoted.
 
 ## Looked at, and left as limits
-- [n95](bugs/n95-closed-stream-is-dev-null.md): before Linux 6.10 no call is known that tells the `/dev/null` of Go's runtime from a user's, and pure Go runs nothing earlier.
+- [n95](bugs/n95-closed-stream-is-dev-null.md): before Linux 6.10 no call is known that tells the `/dev/null` of Go's runtime from a user's, and a plain `go build` runs nothing earlier. An entry point that is given to the linker would see it, as a toy has shown; that has not been tried here.
 - [n297](bugs/n297-stopped-client-is-refused.md): a refusal, with nothing run or lost. To lift it a kernel would have to keep the id of every discarded job for ever.
 
 ## Found afterwards

@@ -22,7 +22,8 @@ One run, on cores that were shared: 8 kernels on one host, durability `power`, 2
 | read from another kernel | 26 s, about 80 MiB/s. The aim was 400 |
 | disk | 6,168 MiB, and 67 MiB four seconds after `rm` |
 
-After those reads, the writer's instance had had 449 MB resident, with a `--host-memory` of 400 MiB. The cause has not been looked for.
+After those reads, the writer's instance had had 449 MB resident, with a `--host-memory` of 400 MiB. That figure counts a page once for each mapping, and a window maps a frame again. By the proportional count, the whole chip held at most 335 MiB while 800 MiB were read through a mapping, and 391 while another kernel read them.
+Several such readers do [pass the limit](bugs/ad6-streams-pass-host-memory.md).
 
 With `--host-memory 12GiB`, 2 million files of about 30 bytes took 72 s to make and 39 s to read back. They took 731 MiB of disk, and the instances' peaks summed to 6.3 GiB.
 

@@ -32,6 +32,4 @@ A lock on the host needs a process there. When a serving client ends, none is le
 So it goes on, and gets 125 if the host has changed what the lock covered, in [any of its folders](bugs/K20-a-lock-covers-one-folder.md).
 
 ## Left as they were
-- **A server that dies within a `rename`.** To wait does not help: [the two histories](who-won.md#that-proof-was-too-wide) leave the same state. 125 for each would fail builds that had no rival, for one fault.
-- **A removed temporary file whose other user Linux does not show.** The descriptors could be kept through a restart as locks are. That was not tried.
 - **`chown`, and attributes outside `user.`.** A job's user is not the host's, and Rookery lets no job give out rights on the host. The calls hold among the chip's jobs. To fail them would fail `tar x` and `cp -a`, which the manual lets work.

@@ -24,7 +24,7 @@ The price: a job with no client and a host that make the same directory, or remo
 ## A death between the call and its record
 | option | why, or why not |
 |---|---|
-| Call it a conflict | It fails jobs that had no rival (`doubt-conflicts` in `spec/leases`) |
+| Call it a conflict | It fails jobs that had no rival (`no-deputy` in `spec/leases`) |
 | A temporary name, and a rename | With no fault at all, the host's `find`, `tar` and `rm -r` would meet names that vanish, and watchers would hear of moves. It cannot do `rmdir` or `rename` |
 | `O_TMPFILE`, with its id recorded before the link | Only for regular files, and the host's file can take the freed inode within one tick of the clock |
 | Times of birth | A server can be paused for any time between its record and its call |
@@ -58,13 +58,29 @@ The proof stands for the rest:
 
 `symlink` could be done as `link` is. It was not, since the link would get its group and label from the ledger's directory.
 
+### A deputy
+That proof also takes for granted that the process which dies is the one that calls.
+
+| option | why, or why not |
+|---|---|
+| A flag in a mapped page, set just before the call | SIGKILL acts at the call's end, so nearly every death leaves it set, and does not say whether the call had failed |
+| An inotify queue that outlives the server | It orders the rename and the death, but not the server's look and a rival's call |
+| io_uring, with the record linked to the call | A death cancels the rest of the chain, and containers refuse io_uring |
+| A lasting helper process | It is one more process to be killed with its host, and needs descriptors sent to it |
+| **A child for each call, with the server's memory and descriptors** | Chosen, and the only one built. It leaves the process group, writes "calling", calls, and writes the result |
+
+It lives for microseconds, and nobody knows its pid. It shares the ledger's lock, so the next server waits for it, also while its call hangs on a dead mount.
+No Go code can run in it, so it is a loop in assembly over a table of calls. Appends go the same way.
+
+What is left of the proof is the death of both within the call. That now gives 125. After a loss of power it still gives at most a note: the audit's builds must outlast that, and Linux too may undo an unsynced rename, for another to win.
+
 ## Removed files
 An open file with no name is shared through its server's descriptor. The loss of that was reported only if a poll had already seen a refused lease. That missed the first 40 ms, another user's file,
 NFS and FUSE, a removal with no server, and a reader of a file that the server had open for its locks. Now the rule is the other way round: it is reported unless the file is known to be private.
 
 | option | why, or why not |
 |---|---|
-| Keep the descriptors as locks are kept | It would keep the sharing itself, but only for `folder_server`, and not for a client, a lost host or `down`. The rule below is needed anyway. Not built |
+| Keep the descriptors as locks are kept | It would keep the sharing itself, but only for `folder_server`, and not for a client, a lost host or `down`. The rule below is needed anyway. Built later, for [one case](bugs/K13-hidden-user-of-a-temporary-file.md) |
 | Keep a hidden link, as NFS does | The host would count one link too many, and it cannot be made once the host has removed the file |
 | Have the next server open it by `/proc/PID/fd` | A program that wrote and closed meanwhile is missed |
 | **Ask Linux in the removal, and put the answer in the ledger and the Result** | Chosen. A file with no link and no other user can get none, but by `/proc`. So that answer is final |
@@ -75,7 +91,7 @@ A refused lease also makes the chip keep sharing a file whose open it has not ye
 The price is a 125 that may be false: for another user's file or one on NFS, and for an open file that the host removes or replaces while there is no server, or just before one dies.
 There `echo more >>a; rm a` and `rm a` leave the same folder, and after the first the job would read stale bytes.
 
-What stays silent is a file that the job has made and removed, on which there is no lease to be had, and whose other user `/proc` does not show. To the server that looks just like a private temporary file,
+What stayed silent until K13 was a file that the job has made and removed, on which there is no lease to be had, and whose other user `/proc` does not show. To the server that looks just like a private temporary file,
 which must outlast a fault with status 0. There is no lease to trust on NFS and FUSE, on a file that its owner may not read, or under `flock` and `fcntl` locks at once.
 
 ### A removal by the host before the Hold

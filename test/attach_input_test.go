@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -73,37 +72,29 @@ func TestAttachLeavesTheOffsetOfALoopAlone(t *testing.T) {
 	expect(t, "the lines that two jobs and their caller read", onHost(t, t.TempDir(), script), counted(4))
 }
 
-func TestBytesOfAFileThatNoReaderGotFailTheCommand(t *testing.T) {
-	t.Parallel()
-	chip, dir := up(t, 3), t.TempDir()
-	onHost(t, dir, "seq 400000 >input")
-	file := must(os.Open(dir + "/input"))(t)
-	defer file.Close()
-	s := begin(t, reading(file, on(t, chip, "exec", "sh", "-c", "head -c 2; "+awaitGo)))
-	s.await("1\n")
-	must(file.Read(make([]byte, 2)))(t)
-	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
-	s.ends(125, "went to neither")
-}
-
 // The client is stopped before the job reads, so the chip cannot know whether it has consumed that.
 func TestAttachDoesNotGuessItsPlaceInAPipe(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)
 	for _, c := range []struct {
-		text          string
-		noted, placed bool
-	}{{strings.Repeat("y\n", 9000), true, true}, {strings.Repeat("y\n", 9000), false, false}, {counted(4000), false, true}} {
+		text                       string
+		noted, placed, killedAgain bool
+	}{
+		{text: strings.Repeat("y\n", 9000), noted: true, placed: true},
+		{text: strings.Repeat("y\n", 9000)},
+		{text: strings.Repeat("y\n", 9000), killedAgain: true},
+		{text: counted(4000), placed: true},
+	} {
 		pipe, notes := pipeOf(t, c.text), t.TempDir()
 		with := func(cmd *exec.Cmd) *session {
 			cmd.Env = append(cmd.Environ(), "TMPDIR="+notes)
 			return begin(t, reading(pipe, cmd))
 		}
-		waitUntil(t, "the input", func() bool { return must(unix.IoctlGetInt(int(pipe.Fd()), unix.TIOCINQ))(t) == len(c.text) })
-		first := with(on(t, chip, "exec", "--name", "j", "sh", "-c", "head -c 2; echo ready >&2; "+awaitGo+"; head -c 1000; touch /tmp/read; "+awaitGo+"; cat"))
+		unread := func() int { return must(unix.IoctlGetInt(int(pipe.Fd()), unix.TIOCINQ))(t) }
+		waitUntil(t, "the input", func() bool { return unread() == len(c.text) })
+		first := with(on(t, chip, "exec", "--name", "j", "sh", "-c", "head -c 2; "+readOnGo(1000)+"; "+awaitGo+"; cat"))
 		first.awaitSaid("ready")
-		must(0, first.cmd.Process.Signal(syscall.SIGSTOP))(t)
-		must(0, unix.Waitid(unix.P_PID, first.cmd.Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))(t)
+		first.stop()
 		run(t, on(t, chip, "exec", "sh", "-c", "touch /tmp/go; until rm /tmp/read 2>/dev/null; do sleep 0.02; done"))
 		first.kill()
 		if !c.noted {
@@ -111,6 +102,11 @@ func TestAttachDoesNotGuessItsPlaceInAPipe(t *testing.T) {
 		}
 		second := with(on(t, chip, "attach", "j"))
 		second.awaitSaid("ready")
+		if c.killedAgain {
+			waitUntil(t, "it has acted on its guess", func() bool { return unread() < len(c.text)-2 })
+			second.kill()
+			second = with(on(t, chip, "attach", "j"))
+		}
 		if run(t, on(t, chip, "exec", "touch", "/tmp/go")); c.placed {
 			expect(t, "what the job read", second.ends(0), c.text)
 		} else {

@@ -19,18 +19,28 @@ import (
 // chance, and one bug has been missed in nine runs. Turn it on after a change to the checker. See journal/audit.md.
 var planted = flag.Bool("planted", false, "build rookery with each of some bugs, and want `rookery check` to find them")
 
-// verdict runs `rookery check`, and returns its report and the beginning of its explanations.
+// verdict runs `rookery check`, and returns its report and the beginnings of its evidence. If the test fails, all of that is kept.
 func verdict(t *testing.T, b rig.Binary, flags ...string) (report check.Report, explained string) {
 	t.Helper()
-	evidence := t.TempDir()
+	evidence := must(os.MkdirTemp("", "rookery-evidence-"))(t)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the evidence is in", evidence)
+		} else {
+			os.RemoveAll(evidence)
+		}
+	})
 	s := begin(t, b.Command(within(t, 6), append([]string{"check", "--json", "--evidence", evidence}, flags...)...))
 	_ = s.cmd.Wait() // the report tells
 	if err := json.Unmarshal([]byte(s.stdout.String()), &report); err != nil {
 		t.Fatalf("no verdict: %v; stderr: %s", err, &s.stderr)
 	}
 	s.ends(min(len(report.Violations), 1))
-	text, _ := os.ReadFile(filepath.Join(evidence, "violations.txt"))
-	return report, string(text[:min(len(text), 30_000)])
+	for _, name := range []string{"violations.txt", "status.json", "hosts.txt"} {
+		text, _ := os.ReadFile(filepath.Join(evidence, name))
+		explained += string(text[:min(len(text), 30_000)])
+	}
+	return report, explained
 }
 
 // TestPromises does one fault of each kind: to a chip on which every instance holds every log, and to

@@ -285,3 +285,44 @@ func TestOneSlowClockMakesNoLeapAcrossAReboot(t *testing.T) {
 		t.Errorf("the monotonic clock has moved by %v", passed)
 	}
 }
+
+// The boot finds a clock that is an hour slow, as it does if the date is that of two hosts of which one is.
+func TestTheMonotonicTimeRunsAfterABootWithASlowClock(t *testing.T) {
+	t.Parallel()
+	const boot = "rm monotonic-*; printf 3600000000000 >date-set"
+	runs := func(t *testing.T, chip *rig.Chip) {
+		uptime := func(kernel int) time.Duration {
+			text := run(t, on(t, chip, "exec", "--via", fmt.Sprint(kernel), "cat", "/proc/uptime"))
+			return must(time.ParseDuration(strings.Fields(text)[0] + "s"))(t)
+		}
+		before := max(uptime(0), uptime(1), uptime(2))
+		time.Sleep(4 * time.Second) // which is what is measured
+		if passed := min(uptime(0), uptime(1), uptime(2)) - before; passed < 2500*time.Millisecond || passed > 30*time.Minute {
+			t.Errorf("in 4 s or more, the monotonic clock has moved by %v", passed)
+		}
+	}
+	t.Run("one host", func(t *testing.T) {
+		t.Parallel()
+		d := newDesk(t)
+		d.found("3", "power")
+		d.write("early")
+		d.do("down")
+		onHost(t, d.State, boot)
+		d.do("up")
+		runs(t, d.Chip)
+	})
+	t.Run("three hosts", func(t *testing.T) {
+		t.Parallel()
+		c := newCluster(t, 3, threeKernels)
+		run(t, on(t, c.hosts[0], "exec", "true"))
+		for host, chip := range c.hosts {
+			c.stop(host)
+			onHost(t, chip.State, boot)
+		}
+		for host := range c.hosts {
+			c.start(host)
+		}
+		c.running[0].awaitSaid("ready")
+		runs(t, c.hosts[0])
+	})
+}

@@ -43,6 +43,28 @@ func TestCopiesAtTheEdges(t *testing.T) {
 	}
 }
 
+func TestACopyOutHasPathsOfAnyLength(t *testing.T) {
+	t.Parallel()
+	const descend = `perl -e 'for (1..140) { $name = "d" x 250; mkdir $name; chdir $name or die } exec @ARGV' `
+	chip, here := up(t, 3), t.TempDir()
+	submit(t, chip, "--name", "j", "sleep", "1000")
+	run(t, on(t, chip, "exec", "sh", "-ec", "mkdir /tmp/deep; cd /tmp/deep; echo bottom | "+descend+"tee file; "+descend+"ln -s file link"))
+	run(t, on(t, chip, "cp", "j:/tmp/deep", here))
+	expect(t, "the copy", onHost(t, here+"/deep", descend+"cat link"), "bottom\n")
+}
+
+func TestACopyOfALinkKeepsItsTime(t *testing.T) {
+	t.Parallel()
+	const times = "stat -c %Y file link dangling"
+	chip, here := up(t, 3), t.TempDir()
+	onHost(t, here, "mkdir d; cd d; touch -d @1 file; ln -s file link; ln -s none dangling; touch -hd @2 link; touch -hd @3 dangling")
+	submit(t, chip, "--name", "j", "sleep", "1000")
+	run(t, on(t, chip, "cp", here+"/d", "j:/tmp"))
+	expect(t, "on the chip", run(t, on(t, chip, "exec", "sh", "-c", "cd /tmp/d; "+times)), counted(3))
+	run(t, on(t, chip, "cp", "j:/tmp/d", here+"/back"))
+	expect(t, "on the host", onHost(t, here+"/back", times), counted(3))
+}
+
 func TestACopyOfALinkReplacesNoStreamOfTheHosts(t *testing.T) {
 	t.Parallel()
 	chip, here := up(t, 3), t.TempDir()

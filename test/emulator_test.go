@@ -76,6 +76,18 @@ var emulatorScripts = map[string]string{
 	"signals": `exec 2>/dev/null; mkfifo up; $Q $P/static spin >up & read <up; kill -WINCH $!; kill -ALRM $!; wait $!; echo $?`,
 	"inherited signals": `env --block-signal=USR1,PIPE,ALRM --ignore-signal=HUP,TSTP,TTOU \
 		$Q $P/static $(printf 'signal %d ' 1 10 12 13 14 20 21 22) raise 10 exit 3; echo $?`,
+	"all signals inherited": `for how in block ignore; do env --$how-signal $Q $P/static $(printf 'signal %d ' {1..31}); done`,
+	"an ignored SIGPIPE":    `mkfifo p; exec 3<>p 4>p 3<&-; env --ignore-signal=PIPE $Q $P/static print 4 lost raise 13 exit 3; echo $?`,
+	"signals that the command raises too": `mkfifo up
+		for sig in PIPE XFSZ IO CHLD URG PROF TERM; do env --block-signal=$sig $Q $P/static sigwait >up & { read; kill -$sig $!; cat; } <up; wait; done`,
+	"a signal before the program begins": `for sig in USR1 PIPE WINCH; do env --block-signal=$sig perl -e 'system "kill -s " . shift . " $$;"; exec @ARGV' $sig $Q $P/static sigwait; done`,
+	"a blocked SIGTSTP":                  `mkfifo up; env --block-signal=TSTP $Q $P/static sigwait >up & { read; kill -TSTP $!; cat; } <up`,
+	"signals of faults": `exec 2>/dev/null; ulimit -c 0; mkfifo up
+		for sig in SEGV BUS TRAP FPE ILL SYS; do $Q $P/static wait <>up >said & until [ -s said ]; do sleep 0.01; done; kill -$sig $!; wait $!; echo $?; rm said; done`,
+	"a limit on CPU time": `exec 2>/dev/null; ulimit -c 0; (ulimit -St 1; $Q $P/static spin); echo $?`,
+	"a sysroot above a link": `mkdir -p disk/build {disk/,}root/etc; ln -s disk/build .; echo right >disk/root/etc/which; echo wrong >root/etc/which
+		cd build; $Q -L ../root $P/static cat /etc/which`,
+	"groups":  `[ $UID != 0 ] || as='setpriv --groups 77,78'; $as $Q $P/static ids groups`,
 	"streams": `echo in | $Q $P/static read 0 print 2 error 2>err; $Q $P/static read 0 <err`,
 }
 
@@ -86,6 +98,13 @@ func TestTheEmulatorDoesAsQemu(t *testing.T) {
 		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, script) })
 	}
 	t.Run("with no chip", func(t *testing.T) { asUnderQemu(t, nil, "export ROOKERY_HOME=$PWD/store\n"+emulatorScripts["sysroot"]) })
+	t.Run("with no chip, and a limit on files", func(t *testing.T) {
+		asUnderQemu(t, nil, `export ROOKERY_HOME=$PWD/store; ulimit -Sf 64; head -c 4M /dev/urandom | $Q $P/static read 0 | wc -c`)
+	})
+	t.Run("with no chip, and one log", func(t *testing.T) { // the host's opens break the command's leases
+		asUnderQemu(t, nil, `export ROOKERY_HOME=$PWD/store; echo >log; until [ -e done ]; do echo >>log; sleep 0.002; done &
+			for i in 1 2 3; do $Q $P/static $(printf 'cat log %.0s' {1..200}) >/dev/null; echo $?; done; : >done; wait`)
+	})
 	t.Run("random changes", func(t *testing.T) { asUnderQemu(t, chip, randomChanges(1, 150)) })
 	t.Run("32 at once", func(t *testing.T) {
 		asUnderQemu(t, chip, `for i in {1..32}; do (echo $i >in$i; $Q $P/static cat in$i write out$i $i >log$i) & done; wait; cat log* out*`)
@@ -116,17 +135,18 @@ func TestTheEmulatorsToolsAndEnds(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)
 	for script, want := range map[string]string{
-		`$Q -L $SYSROOT $P/dynamic system 'uname -m >f; ls; $P/dynamic cat f'`:     "f\nriscv64\n0\n",
-		`cp /bin/sh a; $Q $P/static system './a -c "uname -m"'`:                    "riscv64\n0\n",
-		`cp /bin/uname .; $Q $P/static system 'mkdir d; cp uname d; d/uname -m'`:   "riscv64\n0\n",
-		`sed s/PS1/PSX/ /bin/sh >sh; chmod +x sh; $Q $P/static system './sh -c :'`: "Exec format error\n32256\n",
-		`$Q -s 32M $P/static stack; ulimit -s 4096; $Q $P/static stack`:            "33554432\n4194304\n",
-		`cp /bin/true .; $Q ./true; echo $?`:                                       "build it for riscv64\n126\n",
-		`$Q $P/dynamic; echo $?`:                                                   "with -L or QEMU_LD_PREFIX, or link it with -static\n127\n",
-		`$Q -plugin x.so $P/static; echo $?`:                                       "see `rookery riscv64 -h`\n125\n",
-		`$Q $P/static cat $ROOKERY_STATE/chip.json`:                                "ENOENT\n",
-		`$Q -strace -D log $P/static exit 7; grep -o 'exit_group(7)' log`:          "exit_group(7)\n",
-		`echo secret >f; $Q $P/static cat f; rookery exec cat $PWD/f; :`:           "No such file or directory\n",
+		`$Q -L $SYSROOT $P/dynamic system 'uname -m >f; ls; $P/dynamic cat f'`:                        "f\nriscv64\n0\n",
+		`cp /bin/sh a; $Q $P/static system './a -c "uname -m"'`:                                       "riscv64\n0\n",
+		`cp /bin/uname .; $Q $P/static system 'mkdir d; cp uname d; d/uname -m'`:                      "riscv64\n0\n",
+		`sed s/PS1/PSX/ /bin/sh >sh; chmod +x sh; $Q $P/static system './sh -c :'`:                    "Exec format error\n32256\n",
+		`$Q -s 32M $P/static stack; ulimit -s 4096; $Q $P/static stack`:                               "33554432\n4194304\n",
+		`mkfifo up; env --block-signal=34 $Q $P/static sigwait >up & { read; kill -34 $!; cat; } <up`: "34\n",
+		`cp /bin/true .; $Q ./true; echo $?`:                                                          "build it for riscv64\n126\n",
+		`$Q $P/dynamic; echo $?`:                                                                      "with -L or QEMU_LD_PREFIX, or link it with -static\n127\n",
+		`$Q -plugin x.so $P/static; echo $?`:                                                          "see `rookery riscv64 -h`\n125\n",
+		`$Q $P/static cat $ROOKERY_STATE/chip.json`:                                                   "ENOENT\n",
+		`$Q -strace -D log $P/static exit 7; grep -o 'exit_group(7)' log`:                             "exit_group(7)\n",
+		`echo secret >f; $Q $P/static cat f; rookery exec cat $PWD/f; :`:                              "No such file or directory\n",
 	} {
 		if got := emulate(t, chip, "rookery-riscv64", script); !strings.HasSuffix(got, want) {
 			t.Errorf("%s\nprinted %q, and not %q", script, got, want)

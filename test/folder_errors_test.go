@@ -178,3 +178,106 @@ func TestADirectoryThatIsMountedTwiceIsInBothPlaces(t *testing.T) {
 		$job sh -ec 'test "$(find . -name f | sort | xargs)" = "./a/d/f ./b/d/f"; echo 2 >>b/d/f; echo 3 >b/g; cmp a/d/f b/d/f'
 		test "$(cat p/a/d/f p/a/g | xargs)" = "1 2 3"`).ends(0)
 }
+
+// Before each input the chip takes what the host has of the file, which is only its beginning.
+func TestLaterWritesLeaveTheRescuedVersionWhole(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	m, dir, tmp := temporaryMachine(t), t.TempDir(), t.TempDir()
+	sh := newShell(t, "exec 4>plain\n", func(args ...string) *exec.Cmd {
+		cmd := m.client(t, false, m.verb, append([]string{"--dir", dir}, args...)...)
+		return startedBy(t, cmd, "unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o size=64k none "$0"; exec "$@"`, dir, "env", "TMPDIR="+tmp)
+	})
+	for _, lines := range []string{"1 30000", "30001 30005", "30006 30010"} {
+		sh.do("seq " + lines + " >>appended; seq " + lines + " >&4")
+		sh.do("cat appended plain >/dev/null")
+	}
+	sh.exits(125, "the job's version is")
+	onHost(t, tmp, "for f in appended plain; do seq 30010 | cmp - rookery-results-*/$f; done")
+}
+
+// withSmallFolder returns a machine, and a folder that has room for 64 KiB.
+func withSmallFolder(t *testing.T) (*machine, string) {
+	need.Root(t, "to mount")
+	m, dir := localMachine(t), t.TempDir()
+	if err := exec.Command("mount", "-t", "tmpfs", "-o", "size=64k", "none", dir).Run(); err != nil {
+		t.Skip("nothing can be mounted here: ", err)
+	}
+	t.Cleanup(func() { _ = exec.Command("umount", "-l", dir).Run() })
+	return m, dir
+}
+
+// The first shell keeps the folder served throughout.
+func TestOneJobsFullDiskDivertsNoOthersWritesInSilence(t *testing.T) {
+	t.Parallel()
+	m, dir := withSmallFolder(t)
+	idle, running := m.shell(t, "--dir", dir), m.shell(t, "--dir", dir)
+	m.job(t, "seq 30000 >a; seq 30000 >b", "--dir", dir).ends(125, "the job's version is")
+	running.do("seq 30000 >c; seq 30000 >d; sync c d || :")
+	onHost(t, dir, "mount -o remount,size=9m .")
+	m.job(t, "echo new >a; echo end >>b; echo new >c", "--dir", dir).ends(0)
+	m.job(t, "echo end >>d", "--dir", dir).ends(125, dir+"/d could not be written")
+	m.killServer(idle)
+	m.job(t, "echo more >>a", "--dir", dir).ends(0)
+	expect(t, "the files", onHost(t, dir, "cat a c; tail -c4 b"), "new\nmore\nnew\nend\n")
+	running.exits(125, "the job's version is")
+	idle.exits(0)
+}
+
+// The logger keeps its file open and prints nothing, and writes after each other job, before that closes the file. So they share a flush.
+func TestEachJobWithAPartInARefusedFlushIsTold(t *testing.T) {
+	t.Parallel()
+	m, dir := withSmallFolder(t)
+	logger := m.shell(t, "--dir", dir)
+	ask, done := "/tmp/ask"+logger.tag, "/tmp/done"+logger.tag
+	logger.do("mkfifo " + ask + " " + done + "; seq 30000 >log; sync log || :")
+	for _, last := range []string{":", "sync log || touch told"} {
+		logger.send("exec 4>>log; read x <" + ask + "; echo logger >&4; echo >" + done)
+		m.job(t, "exec 4>>log; echo other >&4; echo >"+ask+"; read x <"+done+"; "+last, "--dir", dir).ends(125, dir+"/log could not be written")
+		logger.done()
+	}
+	onHost(t, dir, "test -e told")
+	logger.exits(125, "the job's version is")
+}
+
+func TestACutFileReplacesNoGoodOneAfterAnotherJobsAppend(t *testing.T) {
+	t.Parallel()
+	m, dir := withSmallFolder(t)
+	onHost(t, dir, "echo good >good")
+	sh := m.shell(t, "--dir", dir)
+	sh.do("seq 30000 >draft; sync draft || :")
+	m.job(t, "echo end >>draft", "--dir", dir).ends(125, dir+"/draft could not be written")
+	expect(t, "the calls that failed", sh.do("sync draft || echo sync; mv draft good || echo mv"), "sync\nmv\n")
+	sh.exits(125, "the job's version is")
+	expect(t, "the good file", onHost(t, dir, "head -n2 good"), "good\n")
+}
+
+func TestTheRescuedVersionOfAnUnreadLogIsWhole(t *testing.T) {
+	t.Parallel()
+	onSmallDisk(t, "run", "size=64k", `seq 1000 >p/log
+		$job sh -c 'seq 1001 2000 >>log; seq 2001 30000 >>log; seq 30001 30010 >>log' || test $? = 125
+		seq 30010 | cmp - $TMPDIR/rookery-results-*/log >&2`).ends(0, "the job's version is")
+}
+
+// Reading its holes would take the server many minutes.
+func TestAHugeSparseFileIsRescued(t *testing.T) {
+	t.Parallel()
+	onSmallDisk(t, "run", "size=64k", `echo first >p/log; truncate -s 1T p/log
+		$job sh -c 'seq 30000 >>log' || test $? = 125
+		kept=$(echo $TMPDIR/rookery-results-*/log)
+		test "$(head -c 5 $kept) $(tail -c 6 $kept)" = "first 30000"`).ends(0, "the job's version is")
+}
+
+func TestSortingACutFileLeavesTheRescuedVersionWhole(t *testing.T) {
+	t.Parallel()
+	onSmallDisk(t, "run", "size=64k", `$job sh -c 'seq 30000 >d; while test $(wc -l <d) = 30000; do :; done; sort -n -o d d' || test $? = 125
+		seq 30000 | cmp - $TMPDIR/rookery-results-*/d >&2`).ends(0, "the job's earlier version is")
+}
+
+func TestAWriteAtTheEndOfACutFileLeavesTheRescuedVersionWhole(t *testing.T) {
+	t.Parallel()
+	onSmallDisk(t, "run", "size=64k", `$job sh -c 'seq 30000 >d; while test $(wc -l <d) = 30000; do :; done
+			echo end | dd of=d bs=4 seek=$(wc -c <d) oflag=seek_bytes conv=notrunc' || test $? = 125
+		seq 30000 | cmp - $TMPDIR/rookery-results-*/d >&2
+		grep -q end $TMPDIR/rookery-results-*/d-2`).ends(0, "the job's earlier version is")
+}

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"io"
+	"os"
 	"os/exec"
 	"testing"
 
@@ -17,10 +19,11 @@ func holdOnHost(t *testing.T, dir, redirection string) (end func()) {
 	}
 }
 
+const lockRange = `perl -e 'open F, "+<&=4" or die; fcntl F, 37, $range = pack "s x30", 1 or die'` // F_OFD_SETLK, F_WRLCK
+
 // Each story is played with a reader on the host, which must be reported, and with none, which must cost nothing.
 func TestTheUsersOfARemovedFileAreKnownAtOnce(t *testing.T) {
 	t.Parallel()
-	const lockRange = `perl -e 'open F, "+<&=4" or die; fcntl F, 37, $range = pack "s x30", 1 or die'` // F_OFD_SETLK, F_WRLCK
 	type story struct {
 		*shell
 		dir, removal string
@@ -98,20 +101,61 @@ func TestAnOpenFileIsRemovedWhileThereIsNoServer(t *testing.T) {
 }
 
 // Linux gives the job's user no lease on root's file, and does not show it root's processes.
+// If the server dies before it has answered the removal, the next shares the file with the job as that one would have.
 func TestAnotherUsersRemovedFileDoesNotOutlastItsServerInSilence(t *testing.T) {
 	t.Parallel()
 	need.Root(t, "to be two users")
-	dir := folderWith(t, "cp "+compile(t, crossCompiler, "testdata/remover.c")+" "+rookery(t).Path+" .; chmod 755 ..; mkdir p; chown -R 4321 .; : >p/a; chmod 666 p/a")
-	defer holdOnHost(t, dir, "3<p/a")()
-	const script = `export ROOKERY_HOME=$PWD/store TMPDIR=$PWD HOME=$PWD
-		./rookery up --state chip --kernels 3 --durability crash
-		trap './rookery down --state chip' EXIT
-		{
-			while [ -e p/a ]; do sleep 0.01; done
-			kill -9 $(./rookery status --state chip --json | grep -o '"folder_server": *[0-9]*' | grep -om1 '[0-9]*$')
-		} | ./rookery exec --state chip --dir p ./remover`
-	cmd := exec.CommandContext(within(t, 1), "setpriv", "--reuid", "4321", "--regid", "4321", "--clear-groups", "sh", "-ec", script)
-	begin(t, in(dir, cmd)).ends(125, "both had a file open", dir+"/p/a")
+	for name, c := range map[string]struct {
+		killsIf   string
+		mayBeKept bool
+	}{"once the name has gone": {"[ ! -e p/a ]", true}, "once the call has returned": {"[ -s said ]", false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := folderWith(t, "cp "+compile(t, crossCompiler, "testdata/remover.c")+" "+rookery(t).Path+" .; chmod 755 ..; mkdir p; chown -R 4321 .; : >p/a; chmod 666 p/a")
+			onHostToo := must(os.Open(dir + "/p/a"))(t)
+			defer onHostToo.Close()
+			script := `export ROOKERY_HOME=$PWD/store TMPDIR=$PWD HOME=$PWD
+				./rookery up --state chip --kernels 3 --durability crash
+				trap './rookery down --state chip' EXIT
+				{
+					until ` + c.killsIf + `; do sleep 0.01; done
+					kill -9 $(./rookery status --state chip --json | grep -o '"folder_server": *[0-9]*' | grep -om1 '[0-9]*$')
+				} | ./rookery exec --state chip --dir p ./remover >said || status=$?
+				echo ended; exit ${status-0}`
+			job := begin(t, in(dir, exec.CommandContext(within(t, 1), "setpriv", "--reuid", "4321", "--regid", "4321", "--clear-groups", "sh", "-ec", script)))
+			job.await("ended")
+			if c.mayBeKept && string(must(io.ReadAll(onHostToo))(t)) == "late" {
+				job.ends(0)
+			} else {
+				job.ends(125, "both had a file open", dir+"/p/a")
+			}
+		})
+	}
+}
+
+// The job has closed the file by the time that the chip misses the server.
+func TestALastWriteToARemovedFileIsNotLostInSilence(t *testing.T) {
+	t.Parallel()
+	for name, shared := range map[string]bool{"the host has it open": true, "only the job has it": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, dir := localMachine(t), folderWith(t, ": >a")
+			if shared {
+				defer holdOnHost(t, dir, "3<a")()
+			}
+			sh := m.shell(t, "--dir", dir)
+			sh.send("mkfifo /tmp/go /tmp/done; exec 4>>a; rm a; echo ready; read x </tmp/go; echo late >&4; exec 4>&-; echo >/tmp/done")
+			sh.await("ready")
+			m.pauseServer(sh)
+			m.job(t, "echo >/tmp/go; read x </tmp/done").ends(0)
+			m.killServer(sh)
+			if shared {
+				sh.exits(125, "both had a file open", dir+"/a")
+			} else {
+				sh.exits(0)
+			}
+		})
+	}
 }
 
 // No output tells the host of the job's open, so the server hears of that only after the removal.

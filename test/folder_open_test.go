@@ -109,7 +109,13 @@ func TestAnOpenFileThatHasLeftItsFolderIsStillTheHosts(t *testing.T) {
 
 func TestAnOpenFileThatMovesWhileThereIsNoServerIsFoundAgain(t *testing.T) {
 	t.Parallel()
-	m, dir := remoteMachine(t), folderWith(t, "mkdir old; echo 1 >log; : >lock")
+	m := remoteMachine(t)
+	for _, maker := range []string{"touch", "mkdir"} {
+		testMoveWithNoServer(t, m, folderWith(t, "mkdir old; echo 1 >log; "+maker+" lock"))
+	}
+}
+
+func testMoveWithNoServer(t *testing.T, m *machine, dir string) {
 	locked := must(os.Open(dir + "/lock"))(t)
 	defer locked.Close()
 	must(0, unix.Flock(int(locked.Fd()), unix.LOCK_EX))(t)
@@ -120,6 +126,17 @@ func TestAnOpenFileThatMovesWhileThereIsNoServerIsFoundAgain(t *testing.T) {
 	job.do("wait; cp /tmp/tried .")
 	job.exits(0)
 	expect(t, "the logs and the lock", onHost(t, dir, "cat old/log log tried"), "1\n2\nother\nbusy\n")
+}
+
+func TestAnAppendGoesToNoOtherFileIfItsOwnLeftWhileThereWasNoServer(t *testing.T) {
+	t.Parallel()
+	m, dir := remoteMachine(t), folderWith(t, "echo 1 >log")
+	job := m.leave(t, dir, "exec 4>>log", "echo 2 >&4")
+	onHost(t, dir, "mv log "+t.TempDir()+"; echo other >log")
+	job.run()
+	m.attach(job.shell)
+	job.exits(125, "lost that name while the folder had no server")
+	expect(t, "the new log", onHost(t, dir, "cat log"), "other\n")
 }
 
 func TestAnOpenFileIsFollowedWhenAJobOfAnotherFolderMovesItsDirectory(t *testing.T) {

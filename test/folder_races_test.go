@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -129,4 +130,20 @@ func TestAMappingFollowsAFileThatTheHostExtends(t *testing.T) {
 		}
 	}
 	onAllMachines(t, subtests(tests))
+}
+
+func TestNoReadOfAMappedFileIsShortBesideABusyHost(t *testing.T) {
+	t.Parallel()
+	const save = "head -c 65536 /dev/urandom >new; mv new f"
+	chip, dir, reader := upWith(t, rookery(t), "--kernels", "3"), folderWith(t, save), compile(t, crossCompiler, "testdata/short_reads.c")
+	editor := begin(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-ec", "until [ -e stop ]; do "+save+"; sleep 0.01; done")))
+	var readers []*session
+	for kernel := range 3 {
+		readers = append(readers, begin(t, on(t, chip, "exec", "--via", fmt.Sprint(kernel), "--dir", dir, reader)))
+	}
+	for _, s := range readers {
+		expect(t, "the short reads", s.ends(0), "")
+	}
+	onHost(t, dir, ": >stop")
+	editor.ends(0)
 }

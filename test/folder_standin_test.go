@@ -68,6 +68,42 @@ func TestAJobThatGoesOnInACopySharesNothingWithNewOnes(t *testing.T) {
 	}
 }
 
+func TestAJobIsNotTakenToACopyInAnothersFolder(t *testing.T) {
+	t.Parallel()
+	inside, outside := onHostsAndOutside(t)
+	for _, dir := range []string{"a", "b", "b/copy"} {
+		t.Run(dir, func(t *testing.T) {
+			root := folderWith(t, "mkdir -p a/first b/copy")
+			old := outside.shell(t, "--dir", root+"/a/first")
+			old.do(":")
+			old.kill()
+			other := inside.shell(t, "--dir", root+"/"+dir)
+			attach := func() *session {
+				return begin(t, inside.client(t, false, "attach", "--dir", root+"/b/copy", inside.listing(old).ID.String()))
+			}
+			attach().ends(125, "another job works in it or above")
+			other.exits(0)
+			old.session = attach()
+			old.await("begin")
+			old.do(": >product")
+			old.exits(0)
+			expect(t, "the product", onHost(t, root, "echo */*/product"), "b/copy/product\n")
+		})
+	}
+}
+
+func TestAJobIsNotTakenToACopyInTheFolderOfOneWithNoServer(t *testing.T) {
+	t.Parallel()
+	m, root := remoteMachine(t), folderWith(t, "mkdir first copy")
+	old, other := m.shell(t, "--dir", root+"/first"), m.shell(t, "--dir", root)
+	for _, sh := range []*shell{old, other} {
+		sh.kill()
+		waitUntil(t, "the client is missed", func() bool { return !m.listing(sh).Attached })
+	}
+	attach := begin(t, m.client(t, false, "attach", "--dir", root+"/copy", m.listing(old).ID.String()))
+	attach.ends(125, "another job works in it or above")
+}
+
 func TestANewJobLacksTheRightsOfOneWhoHasAttachedToAnEarlier(t *testing.T) {
 	t.Parallel()
 	need.Root(t, "to have two sets of rights")

@@ -25,6 +25,9 @@ func TestWhatMayNotBeReadCanBeUsedAsOnLinux(t *testing.T) {
 		"a directory": {"mkdir -p d/sub shut; echo 1 >d/a; echo 2 >d/sub/b; echo 3 >d/c; echo 4 >d/e; echo 5 >shut/a; chmod 311 d; chmod 0 shut",
 			`cat d/a; ls d/sub; taskset -c 1 cat d/sub/b d/a; test ! -e d/none; fails ls d; fails cat shut/a; fails mkdir d/c
 			echo new >d/n; mv d/a d/c; ln d/c d/l; rm d/e; mkdir d/m; echo x >d/m/x; cat d/c d/n; fails rmdir d; chmod 711 d; ls d`},
+		"a directory that cannot be searched": {"mkdir -p d/sub e many empty; touch d/a e/b; ln -s a d/l; (cd many; touch $(seq 600)); chmod 444 d; chmod 644 many empty",
+			`ls -ap d empty; ls many | cksum; taskset -c 1 sh -c 'echo d/*'; fails cat d/a; fails stat d/a; fails touch many/new; ls d
+			cat e/b; touch e/c; chmod 644 e; ls e; fails cat e/b; chmod 755 d; cat d/a; ls -R d`},
 		"a file": {"for f in a b c d; do seq 3000 >$f; done; chmod 200 a b c d",
 			`put() { printf $2 | dd of=$1 bs=1 seek=$3 conv=notrunc status=none; }; put a first 3; echo end >>a; put a far 20000; put a again 4
 			truncate -s 10 b; truncate -s 20 b; echo end >>b; echo new >c; put c N 0; put d over 5; fails cat a; stat -c %s a b c d; chmod 600 a; cksum a`},

@@ -38,7 +38,7 @@ func TestAJobCannotOpenTheWayToAStateFolder(t *testing.T) {
 	chip := &rig.Chip{Binary: rookery(t), State: dir + "/a/chip"}
 	run(t, on(t, chip, "up", "--kernels", "3", "--image", imageName, "--durability", "crash"))
 	defer func() { run(t, on(t, chip, "down")) }()
-	begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", "mkdir b; chmod 777 a b || true; chmod 750 .")).ends(0, "/a")
+	begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", "mkdir b; chmod 777 a b && exit 1; chmod 750 .")).ends(0, "/a")
 	expect(t, "the modes", onHost(t, dir, "stat -c %a a b . | xargs"), "700 777 750\n")
 }
 

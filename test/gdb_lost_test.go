@@ -36,7 +36,7 @@ func TestGdbConnectsToTheEmulator(t *testing.T) {
 	t.Parallel()
 	need.Programs(t, "gdb-multiarch")
 	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/descriptors.c")
-	script := "$Q -g 0 " + program + ` 2>said & until port=$(grep -om1 '127.0.0.1:[0-9]*' said); do sleep 0.05; kill -0 $! || exit; done
+	script := ": >said; $Q -g 0 " + program + ` 2>said & until port=$(grep -om1 '127.0.0.1:[0-9]*' said); do sleep 0.05; kill -0 $! || exit; done
 		gdb-multiarch -q -batch -nx ` + program + ` -ex "target remote $port" -ex continue >/dev/null 2>&1; wait $!; echo $?`
 	expect(t, "the status", emulate(t, chip, "rookery-riscv64", script), "0\n")
 }

@@ -1,10 +1,12 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"rookery/internal/harness/rig"
@@ -134,4 +136,33 @@ func TestHostsGiveUpAChipAndShutItsDisksOut(t *testing.T) {
 	c.stop(3)
 	c.start(3).awaitSaid("ready")
 	expect(t, "the files, from the host that is back", onChip(0, "cat /tmp/5"), "5\n")
+}
+
+func TestAGiveUpLeavesOutNoSurvivor(t *testing.T) {
+	t.Parallel()
+	c, into := (&cluster{t: t, flags: []string{"--image", smallImage(t)}}).found(3, equalCores(3)), t.TempDir()
+	run(t, on(t, c.hosts[0], "exec", "sh", "-c", "echo precious >/tmp/f"))
+	c.stop(1)
+	run(t, on(t, c.hosts[0], "exec", "sh", "-c", "for k in 0 1 2; do taskset -c $k cat /tmp/f; done")) // so that this host has all logs up to here
+	c.stop(2)
+	for _, host := range []int{1, 2} {
+		must(0, os.RemoveAll(c.hosts[host].State))(t)
+		c.start(host).awaitSaid("runs")
+	}
+	// The host that has everything stops while it sends its disks.
+	stall := filepath.Join(c.hosts[0].State, "rescue", "stall", "fifo")
+	must(0, errors.Join(os.MkdirAll(filepath.Dir(stall), 0o700), syscall.Mkfifo(stall, 0o600)))(t)
+	first := begin(t, on(t, c.hosts[1], "give-up", "--into", into, "--yes"))
+	var reached *os.File
+	waitUntil(t, "the copy", func() bool {
+		reached, _ = os.OpenFile(stall, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return reached != nil
+	})
+	c.kill(0)
+	must(0, errors.Join(reached.Close(), os.Remove(stall)))(t)
+	c.start(0).awaitSaid("runs")
+	first.ends(125, "the disks of host h0 could not be copied")
+
+	begin(t, on(t, c.hosts[1], "give-up", "--into", into, "--yes")).ends(0, "the new chip is ready")
+	expect(t, "the file", run(t, on(t, c.hosts[0], "exec", "cat", "/tmp/f")), "precious\n")
 }

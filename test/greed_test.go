@@ -294,12 +294,16 @@ func idleProgram(t *testing.T) string {
 	return compile(t, crossCompiler, source)
 }
 
+// putOffCensuses is for a script that fills a store, and takes the lock that a census needs. On a busy host the chip would free the
+// files as fast as they come.
+const putOffCensuses = `exec 9<"$(echo "$ROOKERY_HOME"/claims/chip-*)"; flock 9`
+
 func TestAHostsOwnProgramsLeaveInodesForTheLogs(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
 	const script = `mkdir disk; mount -t tmpfs -o size=256m,nr_inodes=600,mode=700 none disk; export ROOKERY_HOME=$PWD/disk/store
 		trap '"$0" down --state disk/chip' EXIT
-		"$0" up --state disk/chip --kernels 3
+		"$0" up --state disk/chip --kernels 3; ` + putOffCensuses + `
 		taken=0
 		while cp "$1" program; echo $taken >>program; "$0" exec --state disk/chip ./program 2>said; do taken=$((taken+1)); done
 		grep -o "is full" said
@@ -323,7 +327,7 @@ func TestAHostsOwnFoldersLeaveSomethingForTheLogs(t *testing.T) {
 			script := `mkdir disk job; mount -t tmpfs -o size=256m,mode=700` + c.disk + ` none disk; export ROOKERY_HOME=$PWD/disk/store
 				fallocate -l ` + c.others + ` disk/others
 				trap '"$0" down --state disk/chip' EXIT
-				"$0" up --state disk/chip --kernels 3
+				"$0" up --state disk/chip --kernels 3; ` + putOffCensuses + `
 				taken=0
 				while ` + c.fill + `; "$0" exec --state disk/chip --dir job cat $(ls job) >read 2>said; do cat job/* | cmp - read; taken=$((taken+1)); done
 				grep -o -m 1 "is full" said || cat said
@@ -344,7 +348,7 @@ func TestAHostsOwnProgramsLeaveRoomForTheLogs(t *testing.T) {
 	const script = `mkdir disk; mount -t tmpfs -o size=256m,mode=700 none disk; export ROOKERY_HOME=$PWD/disk/store
 		fallocate -l 192M disk/others
 		trap '"$0" down --state disk/chip' EXIT
-		"$0" up --state disk/chip --kernels 3
+		"$0" up --state disk/chip --kernels 3; ` + putOffCensuses + `
 		taken=0
 		while cp "$1" program; head -c 3500K /dev/urandom >>program; "$0" exec --state disk/chip ./program 2>said; do taken=$((taken+1)); done
 		grep -o "is full" said

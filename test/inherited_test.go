@@ -1,6 +1,9 @@
 package test
 
-import "testing"
+import (
+	"os/exec"
+	"testing"
+)
 
 func TestAnInheritedDescriptorIsTheHostsOwn(t *testing.T) {
 	t.Parallel()
@@ -30,10 +33,55 @@ func TestAnInheritedDescriptorIsTheHostsOwn(t *testing.T) {
 		"a close": `mkfifo go; : >f; (exec $Q $D flock close wait 3<f) <go | { exec 4>go; read x; flock -w 60 f echo free; echo >&4; }`,
 		"a close, and then a lock by name": `: >out; (exec $Q $D flock pause go handover f 3>f >out) & until read x <out; do sleep 0.02; done
 			kill -STOP $!; : >go; sleep 1; kill -CONT $!; wait $!; cat out`,
-		"records": `(d ofd; d ofd posix 3>f; d ofd posix) 3>f; d posix 3>f`,
+		"no name": `seq 3 >f; exec 3<>f; rm f; d read 2 write a pread 0 size pwrite 3 tell send end long size truncate 9 sync flags seek 1
+			cat <&3 | cksum; cksum </dev/fd/3`,
+		"no name, opened again": `exec 3<>f; rm f; seq 9 >&3; d name /dev/fd/3 name /dev/fd/3 overwrite /dev/fd/3 byname /dev/fd/3 tell; cat /dev/fd/3
+			$Q $P/static write /dev/fd/3 word; d tell; cat /dev/fd/3`,
+		"no name, appending": `seq 3 >f; exec 3>>f; rm f; d write a overwrite /dev/fd/3 tell write b; cat /dev/fd/3`,
+		"the first offset":   `seq 9 >f; { read -u 3; $Q $P/static cat /proc/self/fdinfo/3 | head -n1; } 3<f`,
+		"records":            `(d ofd; d ofd posix 3>f; d ofd posix) 3>f; d posix 3>f`,
 	} {
 		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, "D="+program+"; d() { $Q $D \"$@\"; }\n"+script) })
 	}
+	expect(t, "its lines in /proc/locks", emulate(t, chip, "rookery-riscv64",
+		`: >f; for fd in sync stdin; do $Q `+program+` $fd flock name /proc/locks <f 3<f; done | grep -c ":$(stat -c %i f) "`), "2\n")
+}
+
+func TestAnInheritedPipeIsTheHostsOwn(t *testing.T) {
+	t.Parallel()
+	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/descriptors.c")
+	prelude := "D=" + program + "; d() { $Q $D \"$@\"; }; mkfifo p go\n"
+	const closes = `(exec $Q $D write a close wait 3>p <go >said) & exec 4<p 5>go; cat <&4; echo >&5; wait; cat said`
+	for name, script := range map[string]string{
+		"process substitution":   `$Q $P/static cat <(seq 99999) | cksum; $Q $P/static write >(cat >p) word & cat p`,
+		"only what is read":      `seq 3 | { d fault read 2 write no tell; cat; } 3<&0`,
+		"a jobserver":            `exec 3<>p; printf + >&3; for i in 1 2 3; do d tokens & done; wait; echo >&3; head -n1 <&3`,
+		"its own write":          `d poll 0 four poll 0 3<>p 4>p`,
+		"the host's read":        `exec 3<>p; echo >&3; d drained poll 0 | { read; read <&3; cat; }`,
+		"a long write":           `d long long 3>&1 >said | cksum; cat said`,
+		"no reader":              `exec 4<>p 3>p 4<&-; d write a; echo $?`,
+		"calls that do not wait": `exec 3<>p; d poll 0 nonblock read 1 write a poll 0 read 9 poll 0 long long`,
+		"a wait":                 `{ d write a poll -1 read 9 poll -1 read 9 3<p | { exec 4>p; head -c 6; echo b >&4; head -c 9; exec 4>&-; cat; }; }`,
+		"an interrupted read":    `exec 3<>p; d alarm read 1; echo kept >&3; head -n1 <&3`,
+		"a close":                closes,
+		"a file with no name":    `seq 3 >f; exec 3<f; rm f; d read 2; cat <&3`,
+		"a socket": `perl -MSocket -e '$^F = 9; socketpair A, B, AF_UNIX, SOCK_STREAM, 0; syswrite B, "ab";
+			system @ARGV; sysread A, $a, 9; sysread B, $b, 9; print $a, $b' $Q $D poll 0 read 1 write c`,
+	} {
+		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, prelude+script) })
+	}
+	t.Run("a close with no chip", func(t *testing.T) { asUnderQemu(t, nil, prelude+"export ROOKERY_HOME=$PWD/store; "+closes) })
+}
+
+func TestAnInheritedTerminalGetsTheKeys(t *testing.T) {
+	t.Parallel()
+	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/descriptors.c")
+	script := "export ROOKERY_STATE=" + chip.State + "; exec " + chip.Binary.Path + " riscv64 " + program + " write ready read 3 write done 3<>/dev/tty"
+	s, _ := beginOnTerminal(t, exec.CommandContext(within(t, 1), "sh", "-c", script))
+	s.await("ready")
+	s.enter("hi\r")
+	s.await("done")
+	s.ends(0)
 }
 
 func TestAStdinFileUnderExecIsAFile(t *testing.T) {
@@ -43,5 +91,6 @@ func TestAStdinFileUnderExecIsAFile(t *testing.T) {
 	expect(t, "reads under signals", onHost(t, t.TempDir(), "truncate -s 20000000 f; "+job+" stdin harried <f"), "20000000 ")
 	expect(t, "mappings around a write by name", onHost(t, t.TempDir(), "echo abc >f; "+job+" stdin map overwrite f map <f"), "abc 1 Obc ")
 	expect(t, "the same with its time kept", onHost(t, t.TempDir(), "echo abc >f; "+job+" stdin overwrite f date f map patch f date f map <f"), "1 0 Obc 1 0 OPc ")
+	expect(t, "mappings around a truncation", onHost(t, t.TempDir(), "echo abc >f; "+job+" stdin map cut f map <f"), "abc 0 a ")
 	expect(t, "such a mapping under signals", onHost(t, t.TempDir(), "seq 2000000 | tr -d '\\n' >f; "+job+" stdin overwrite f timer map <f"), "1 O23 ")
 }

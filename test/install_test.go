@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 	"rookery/internal/release"
 	"rookery/internal/storage/store"
@@ -54,4 +55,11 @@ func TestAnInstalledBinaryNeedsNoCheckout(t *testing.T) {
 			begin(t, refused).ends(125, "256 kernels")
 		})
 	}
+}
+
+func TestAReleaseDoesNotDependOnGit(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "git")
+	onHost(t, copySource(t), `export GOFLAGS=-buildvcs=auto; sum=$(cksum <"$(deploy/release.sh deploy)"); : >docs/jobs.md~
+		git init -q && git -c user.name=a -c user.email=a@example.org commit -q --allow-empty -m a && [ "$(cksum <"$(deploy/release.sh)")" = "$sum" ]`)
 }

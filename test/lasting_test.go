@@ -178,9 +178,10 @@ func TestKeptOutputIsBounded(t *testing.T) {
 
 // A tap stands in for an instance's socket. Breaking it looks to the chip like the death of the client.
 type tap struct {
-	mu     sync.Mutex
-	conns  []net.Conn
-	broken bool
+	lastWord string // unless it is empty, breaks it just after it has passed
+	mu       sync.Mutex
+	conns    []net.Conn
+	broken   bool
 	// left is how many more bytes may come from the client before the tap breaks by itself.
 	left int
 }
@@ -209,6 +210,8 @@ func (tp *tap) join(near, far net.Conn) {
 	if !isFromAnInstance(near) {
 		if tp.conns, onward = append(tp.conns, near, far), io.MultiWriter(tp, far); tp.broken {
 			tp.hangUp()
+		} else if tp.lastWord != "" {
+			onward = io.MultiWriter(far, tp)
 		}
 	}
 	go func() { _, _ = io.Copy(near, far); near.Close() }()
@@ -232,7 +235,7 @@ func isFromAnInstance(conn net.Conn) (is bool) {
 func (tp *tap) Write(b []byte) (int, error) {
 	tp.mu.Lock()
 	defer tp.mu.Unlock()
-	if tp.left -= len(b); tp.left <= 0 && !tp.broken {
+	if tp.left -= len(b); (tp.left <= 0 || tp.lastWord != "" && strings.Contains(string(b), tp.lastWord)) && !tp.broken {
 		tp.broken = true
 		tp.hangUp()
 	}

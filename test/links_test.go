@@ -33,12 +33,15 @@ func TestTrafficGoesRoundABrokenLink(t *testing.T) {
 	t.Parallel()
 	hosts, _, _, _ := startHosts(t)
 	job := t.TempDir()
-	onHost(t, job, "echo one >a")
+	onHost(t, job, "echo one >a; seq 40000 >long")
 	names := func(link string) bool {
 		return strings.Contains(run(t, on(t, hosts[0], "status")), "the link between "+link)
 	}
+	// Only a lost frame shows that a link is broken. Short mail may all go through keepers, so a tour need send nothing
+	// straight from 4 to 0. Mail that fills a pipe is too long for them.
+	const longMail = "pinned 4 cat long | pinned 0 cat >copy; "
 	// This client is on one side of the link, and its kernel on the other.
-	s := begin(t, on(t, hosts[1], "exec", "--via", "0", "--dir", job, "sh", "-c", pinned+"echo ready; while read x; do "+tour+"echo $x; done"))
+	s := begin(t, on(t, hosts[1], "exec", "--via", "0", "--dir", job, "sh", "-c", pinned+"echo ready; while read x; do "+tour+longMail+"echo $x; done"))
 	s.await("ready")
 	for _, c := range []struct{ fault, link string }{
 		{"h0 h1", "hosts h0 and h1 is broken: traffic goes round by h2"},

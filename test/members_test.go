@@ -7,8 +7,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
+
+	"rookery/internal/control/chip/statedir"
 
 	"rookery/internal/harness/rig"
 )
@@ -198,8 +199,7 @@ func TestAClientOutsideFollowsItsKernelFromAFrozenHost(t *testing.T) {
 	clients := catsOutside(t, 6, addresses, key)
 
 	for _, pid := range processesNaming(hosts[0].State) {
-		_ = syscall.Kill(pid, syscall.SIGSTOP)
-		t.Cleanup(func() { _ = syscall.Kill(pid, syscall.SIGKILL) })
+		t.Cleanup(freeze(t, pid))
 	}
 	absent := regexp.MustCompile(`h0 +\S+ +0 +absent`)
 	if !eventually(func() bool { return absent.MatchString(run(t, on(t, hosts[1], "hosts", "list"))) }) {
@@ -294,4 +294,16 @@ func TestAClientOutsideIsNotHeldUpByAHostThatIsCutOff(t *testing.T) {
 	}
 	onHost(t, job, "echo one >a")
 	expect(t, "the job's output", outside("exec", "--dir", job, "cat", "a"), "one\n")
+}
+
+// The first loss leaves the backups so placed that a second would give one host half of the kernels.
+func TestUpWaitsUntilTheNextHostCanBeLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, "lost_after = '3s'\n"+equalCores(8))
+	c.kill(1)
+	c.running[0].awaitSaid("host h1 was not heard from")
+	run(t, on(t, c.hosts[0], "up"))
+	if !must(statedir.Open(c.hosts[0].State))(t).Layout().IsSettled() {
+		t.Error("seats have yet to move")
+	}
 }

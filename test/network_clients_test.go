@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,14 +30,23 @@ func TestAConnectionOfADetachedJobOutlastsWhoeverAttaches(t *testing.T) {
 	expect(t, "the output", last.ends(0), "connected\nback\n")
 }
 
+func TestADetachedJobsGatewayFindsAStateFolderBeyondALink(t *testing.T) {
+	t.Parallel()
+	chip, hello, link := up(t, 1), serveTCP(t, greetTCP), filepath.Join(t.TempDir(), "link")
+	must(0, os.Symlink(filepath.Join(chip.State, "instances"), link))(t)
+	cmd := chip.Binary.Command(within(t, 1), "exec", "--state", "..", "--detach", "--allow-net", hello, "bash", "-c", "cat <"+bashAddress(hello))
+	cmd.Dir, cmd.Env = link, append(cmd.Environ(), "PWD="+link)
+	id := strings.TrimSpace(run(t, cmd))
+	waitUntil(t, "the connection", func() bool { return run(t, on(t, chip, "logs", id)) == "hello" })
+}
+
 func TestAttachStandsInForAGatewayThatIsSilent(t *testing.T) {
 	t.Parallel()
 	chip, hello := up(t, 3), serveTCP(t, greetTCP)
 	id := detach(t, chip, "--allow-net", hello, "bash", "-ec", "for n in 1 2; do cat <"+bashAddress(hello)+"; read go || :; done")
 	waitUntil(t, "the first connection", func() bool { return run(t, on(t, chip, "logs", id)) == "hello" })
 	for _, pid := range stayingGateways(chip.State) {
-		must(0, syscall.Kill(pid, syscall.SIGSTOP))(t)
-		defer syscall.Kill(pid, syscall.SIGKILL)
+		defer freeze(t, pid)()
 	}
 	s := begin(t, on(t, chip, "attach", id))
 	s.enter("\n\n")
@@ -104,6 +114,16 @@ func TestAVisitorWithANetworkKeepsThatOfItsJob(t *testing.T) {
 	got := run(t, on(t, chip, "exec", "--in", "outer", "--allow-net", "b.test:80="+says("b")+",both.test:81="+says("own"),
 		user, "dial", "a.test:80", "b.test:80", "both.test:80", "both.test:81"))
 	expect(t, "the answers", strings.ReplaceAll(got, " <nil>\n", ""), `"a""b""outer""own"`)
+	middle := begin(t, on(t, chip, "exec", "--in", "outer", "--name", "middle", "--allow-net", "b.test:80="+says("b"), "sh", "-c", "echo ready; read x"))
+	middle.await("ready")
+	got = run(t, on(t, chip, "exec", "--in", "middle", user, "dial", "a.test:80", "b.test:80")) +
+		run(t, on(t, chip, "exec", "--in", "middle", "--publish", "0:7001", "--allow-net", "c.test:80="+says("c"), user, "dial", "a.test:80", "b.test:80", "c.test:80"))
+	expect(t, "the answers to a visitor's visitor", strings.ReplaceAll(got, " <nil>\n", ""), `"a""b""a""b""c"`)
+	inner := begin(t, on(t, chip, "exec", "--in", "middle", "sh", "-c", "echo ready; exec sleep 1000"))
+	inner.await("ready")
+	middle.enter("\n")
+	middle.ends(0)
+	inner.ends(143)
 	server := begin(t, on(t, chip, "exec", "--in", "outer", "--publish", "0:7000", user, "serve", ":7000"))
 	for _, address := range []string{server.publishedAt(), outer.publishedAt()} {
 		waitUntil(t, "the port answers", func() bool { return echoed(address, 100) == nil })

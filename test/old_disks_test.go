@@ -14,8 +14,12 @@ func TestLogsThatAreCutShortDoNotPassForOld(t *testing.T) {
 	for _, c := range []struct {
 		kernels, durability, behind string
 		cut                         []int
-	}{{"3", "power", "2", []int{0, 1}}, {"3", "crash", "2", []int{0, 1}}, {"8", "power", "9", []int{0, 8}}} {
-		t.Run(c.kernels+" "+c.durability, func(t *testing.T) {
+		stop                        string
+	}{
+		{"3", "power", "2", []int{0, 1}, "down"}, {"3", "crash", "2", []int{0, 1}, "down"}, {"8", "power", "9", []int{0, 8}, "down"},
+		{"3", "power", "2", []int{0, 1}, "kill and down"}, {"8", "power", "9", []int{0, 8}, "kill and down"}, {"3", "power", "2", []int{0, 1}, "crash"},
+	} {
+		t.Run(c.kernels+" "+c.durability+" "+c.stop, func(t *testing.T) {
 			t.Parallel()
 			d, old, whole := newDesk(t), []string{t.TempDir(), t.TempDir()}, t.TempDir()
 			d.found(c.kernels, c.durability)
@@ -23,7 +27,16 @@ func TestLogsThatAreCutShortDoNotPassForOld(t *testing.T) {
 			d.do("fault", "kill", c.behind)
 			d.copyDisks(c.cut, old)
 			d.write("confirmed")
-			d.do("down")
+			switch c.stop {
+			case "down":
+				d.do("down")
+			case "kill and down":
+				d.do("fault", "kill", fmt.Sprint(c.cut[0]), fmt.Sprint(c.cut[1]))
+				d.do("down")
+				onHost(t, d.State, "rm -r stable") // which a chip of many hosts does not have
+			case "crash":
+				d.do("fault", "power")
+			}
 			must(0, rig.CopyDisk(d.disk(0), whole))(t)
 			for i, id := range c.cut { // each file keeps what it had before the note
 				onHost(t, d.disk(id), `for f in k0.log.* journal.*; do
@@ -31,7 +44,7 @@ func TestLogsThatAreCutShortDoNotPassForOld(t *testing.T) {
 					if test -e `+old[i]+`/$f; then truncate -s ${at:-$(stat -c %s `+old[i]+`/$f)} $f; elif test -e $f; then truncate -s 0 $f; fi
 				done`)
 			}
-			begin(t, on(t, d.Chip, "up")).ends(125, "cannot be recovered", "instance 0's is")
+			begin(t, on(t, d.Chip, "up")).ends(125, "cannot be recovered", map[bool]string{false: "instance 0's is", true: "must be old or damaged"}[c.stop == "crash"])
 			must(0, rig.CopyDisk(whole, d.disk(0)))(t)
 			d.do("up")
 			d.holds("confirmed")

@@ -1,8 +1,12 @@
 package test
 
 import (
+	"crypto/rand"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"syscall"
@@ -71,6 +75,37 @@ func TestAHostWithTooManyGuestsKeepsToItsMemory(t *testing.T) {
 	}
 }
 
+// The guest's pages are all in memory, and it is at rest, when the heaps of other instances grow.
+func TestPagesMakeWayForHeapsThatGrowLater(t *testing.T) {
+	t.Parallel()
+	needDisk(t)
+	const limit = 320
+	chip := upWith(t, rookery(t), "--kernels", "3", "--host-memory", fmt.Sprint(limit, "m"), "--durability", "crash")
+	guest := begin(t, on(t, chip, "exec", compile(t, crossCompiler, "testdata/heap.c"), "0", "160"))
+	guest.await("round 1\n")
+	for _, via := range []string{"1", "2"} {
+		cmd := on(t, chip, "exec", "--via", via, "cat")
+		cmd.Stdin, cmd.Stdout = io.LimitReader(rand.Reader, 40<<20), io.Discard
+		must(0, cmd.Run())(t)
+	}
+	if !eventually(func() bool { return heldBy(chip) <= limit/8*7 }) {
+		t.Errorf("the host holds %d MiB", heldBy(chip))
+	}
+	guest.enter("\n")
+	guest.await("round 2\n")
+	guest.stdin.Close()
+	guest.ends(0)
+}
+
+func TestAStandInWithNoDiskKeepsToItsMemory(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	cmd := exec.CommandContext(within(t, 3), "unshare", "-Urm", "bash", must(filepath.Abs("testdata/diskless.sh"))(t), rookery(t).Path, compile(t, crossCompiler, "testdata/heap.c"),
+		freeAddress(t), freeAddress(t), freeAddress(t))
+	cmd.Dir = t.TempDir()
+	expect(t, "the output", run(t, cmd), "it waits\nit goes on\n")
+}
+
 // Each instance that has led a large kernel has a heap of its own, beside the guests' pages.
 func TestAHostKeepsToItsMemoryThroughManyTakeOvers(t *testing.T) {
 	t.Parallel()
@@ -105,4 +140,30 @@ func TestAHostKeepsToItsMemoryThroughManyTakeOvers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Every kernel may keep as much as this one.
+func TestKeptOutputFitsInAKernelsShare(t *testing.T) {
+	t.Parallel()
+	const kernels, hostMemory = 32, 1 << 30
+	chip := upWith(t, rookery(t), "--kernels", fmt.Sprint(kernels), "--host-memory", fmt.Sprint(hostMemory), "--durability", "crash")
+	id := detach(t, chip, compile(t, crossCompiler, "testdata/loud.c"))
+	awaitJob(t, chip, "blocked")
+	if kept := len(run(t, on(t, chip, "logs", id))); kept < 1<<20 || kept*kernels > hostMemory/4 {
+		t.Errorf("it keeps %d KiB", kept>>10)
+	}
+}
+
+// A compiler's translation would be in memory twice: as it is made, and in the store.
+func TestAStoreOnTmpfsTakesFewTranslations(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	const script = `mkdir memory; mount -t tmpfs -o size=2g,mode=700 none memory; export ROOKERY_HOME=$PWD/memory/store
+		trap '"$0" down --state chip' EXIT
+		"$0" up --state chip --kernels 3 --host-memory 256m --image "$1"
+		"$0" exec --state chip sh -ec 'for x in c c++ c c++; do echo "int main() {}" | gcc -O2 -x $x -; done'
+		du -sm memory/store/translations | awk '$1 > 64 { print "translations take", $1, "MiB" }'`
+	cmd := exec.CommandContext(within(t, 3), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path, must(rig.Unpacked(debian(t)))(t))
+	cmd.Dir = t.TempDir()
+	expect(t, "the output", run(t, cmd), "")
 }

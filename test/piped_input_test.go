@@ -7,10 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"rookery/internal/harness/rig"
 )
@@ -134,21 +131,6 @@ func TestAttachFindsItsPlaceInInputThatRepeats(t *testing.T) {
 		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
 		expect(t, "what the job read", second.ends(0), text[:1000]+"398998\n")
 	}
-}
-
-// The client is stopped, so it cannot recall what it has sent ahead.
-func TestBytesThatTwoReadersGotFailTheCommand(t *testing.T) {
-	t.Parallel()
-	chip, pipe := up(t, 3), pipeOf(t, counted(4))
-	s := begin(t, reading(pipe, on(t, chip, "exec", "sh", "-c", "head -c 2; "+awaitGo+"; head -c 2; touch /tmp/read")))
-	s.await("1\n")
-	must(0, s.cmd.Process.Signal(syscall.SIGSTOP))(t)
-	must(0, unix.Waitid(unix.P_PID, s.cmd.Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))(t)
-	must(io.ReadFull(pipe, make([]byte, 2)))(t)
-	run(t, on(t, chip, "exec", "sh", "-c", "touch /tmp/go; until [ -e /tmp/read ]; do sleep 0.02; done"))
-	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
-	s.ends(125, "the same bytes")
-	expect(t, "what is left", string(must(io.ReadAll(pipe))(t)), "3\n4\n")
 }
 
 func TestAPipeIsReadOnceWhileHarried(t *testing.T) {

@@ -116,7 +116,7 @@ func (p *player) play(t *testing.T, disk string, story callStory) (steps int, di
 	top := must(os.MkdirTemp(disk, ""))(t)
 	must(0, os.Chown(top, p.uid, -1))(t)
 	run(t, in(top, p.as(exec.Command("mkdir", "-p", "chip/above/folder", "chip/outside", "linux/above/folder", "linux/outside"))))
-	defer onHost(t, top, "find . -type f -delete") // the directories stay: see open/ay8-folders-swap-places
+	defer onHost(t, disk, "chmod -R u+rwX "+top+"; rm -r "+top)
 	callers := map[string][2]*caller{}
 	defer func() {
 		for _, pair := range callers {
@@ -137,7 +137,7 @@ func (p *player) play(t *testing.T, disk string, story callStory) (steps int, di
 		} else {
 			got, want = pair[0].ask(step.calls), pair[1].ask(step.calls)
 		}
-		if got != want {
+		if got != want || strings.Contains(want, "signal: killed") { // as both are when one hangs
 			return i + 1, fmt.Sprintf("got   %s\nLinux %s", got, want)
 		}
 	}

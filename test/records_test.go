@@ -33,6 +33,12 @@ func TestZerosAreStoredInAFileThatHasReservedALittle(t *testing.T) {
 	run(t, on(t, chip, "exec", compile(t, crossCompiler, recordsSource), "zeros"))
 }
 
+func TestZerosThatFillAReservationThroughAMappingLeaveMemory(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "3", "--host-memory", "300MiB")
+	run(t, on(t, chip, "exec", compile(t, crossCompiler, recordsSource), "mapped-zeros"))
+}
+
 func TestWhatIsReservedCountsAgainstAQuota(t *testing.T) {
 	t.Parallel()
 	chip := upWith(t, rookery(t), "--kernels", "3")

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -271,13 +272,21 @@ func TestStatusSaysWhichFileAKernelWaitsFor(t *testing.T) {
 	hosts, running, _, _ := startHosts(t)
 	s := begin(t, on(t, hosts[0], "exec", "--via", "0", "--dir", scribesFolder(t), "sh", "-c", "exec 3<same; echo ready; read x; read x <&3"))
 	s.await("ready")
-	_ = running[2].cmd.Process.Kill()
+	var copies []string
 	for _, host := range hosts[:2] {
-		must(0, os.RemoveAll(filepath.Dir(host.State)+"/store/objects"))(t)
+		second := objectIn(host.State+"/files", "same\n")
+		awaitFile(t, second, "same\n") // or it might come just after its removal
+		copies = append(copies, filepath.Dir(host.State)+"/store/objects", second)
+	}
+	running[2].kill()
+	waitUntil(t, "no instance of h2 can hand the file over", func() bool { return len(processesNaming(hosts[2].State)) == 0 })
+	for _, path := range copies {
+		must(0, os.RemoveAll(path))(t)
 	}
 	s.enter("\n")
-	s.awaitSaid("kernel 0 waits for file")
-	if text := run(t, on(t, hosts[1], "status")); !strings.Contains(text, "kernel 0 waits for file") || !strings.Contains(text, "host h2") {
+	waits := regexp.MustCompile(`(kernel 0 waits|kernels 0\S+ wait) for file`) // one of its seats may run a kernel of h2 by now
+	waitUntil(t, "the client says that kernel 0 waits", func() bool { return waits.MatchString(s.stderr.String()) })
+	if text := run(t, on(t, hosts[1], "status")); !waits.MatchString(text) || !strings.Contains(text, "host h2") {
 		t.Errorf("status says:\n%s", text)
 	}
 }

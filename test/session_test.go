@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -156,6 +157,16 @@ func processesNaming(path string) (pids []int) {
 		}
 	}
 	return pids
+}
+
+// freeze stops a process, unless it has ended. Linux gives its pid to another within seconds of its end, so kill holds a descriptor of it.
+func freeze(t *testing.T, pid int) (kill func()) {
+	t.Helper()
+	p := must(os.FindProcess(pid))(t)
+	if err := p.Signal(syscall.SIGSTOP); !errors.Is(err, os.ErrProcessDone) {
+		must(0, err)(t)
+	}
+	return func() { _ = p.Kill() }
 }
 
 // counted is what `seq n` prints.

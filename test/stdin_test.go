@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -128,11 +127,6 @@ func TestACopyFromStdinEndsThoughAReaderWaits(t *testing.T) {
 // Go's runtime leaves /dev/null in the place of a closed stream, open as `<>` opens it.
 func TestAStreamThatIsClosedIsClosedToTheJob(t *testing.T) {
 	t.Parallel()
-	var major, minor int
-	must(fmt.Sscanf(onHost(t, ".", "uname -r"), "%d.%d", &major, &minor))(t)
-	if major < 6 || major == 6 && minor < 10 {
-		t.Skip("only Linux 6.10 and later tell who has opened a file")
-	}
 	chip := up(t, 3)
 	users := []string{""}
 	if os.Getuid() == 0 {

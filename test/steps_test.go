@@ -289,8 +289,9 @@ func (k kill) strike(t *testing.T, chip *rig.Chip, pid int) error {
 		_, err := chip.Do(within(t, 1), "fault", "kill", fmt.Sprint(k.victim))
 		return err
 	}
-	err := syscall.Kill(pid, syscall.SIGKILL)
-	if err == nil && !eventually(func() bool { return syscall.Kill(pid, 0) != nil }) {
+	victim, _ := os.FindProcess(pid) // it cannot fail on Linux
+	err := victim.Kill()
+	if err == nil && !eventually(func() bool { return victim.Signal(syscall.Signal(0)) != nil }) {
 		err = fmt.Errorf("process %d does not end", pid)
 	}
 	return err

@@ -3,7 +3,10 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
+
+	"rookery/internal/storage/hostfile"
 )
 
 // kill ends a host with no chance to save anything or to tell the others.
@@ -81,4 +84,44 @@ func TestDownFailsForALivingChipWhoseHostsHaveAllBeenReplaced(t *testing.T) {
 	}
 	begin(t, on(t, c.hosts[0], "down")).ends(125, "still runs", "have joined since")
 	expect(t, "a job on the new hosts", run(t, on(t, c.hosts[6], "exec", "echo", "ran")), "ran\n")
+}
+
+func TestDownFailsForALivingHostThatIsNoLongerAMember(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 7\n")
+	c.stop(3)
+	for host := range c.hosts {
+		c.move(host)
+	}
+	c.start(3).awaitSaid("runs")
+	c.running[0].awaitSaid("host h3 was not heard from")
+	begin(t, on(t, c.hosts[0], "down")).ends(125, "host h3 still runs", "firewall")
+	c.running[0].ends(0)
+	c.stop(3)
+}
+
+// The first host is not shown this machine's sockets, so the others answer it as they would through tunnels. One of those then closes.
+func TestDownFailsForAHostBehindATunnelThatHasClosed(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	c := newCluster(t, 3, threeKernels)
+	c.stop(0)
+	c.startAfter(0, `mount --bind "$(mktemp -d "$0/../empty.XXX")" /proc/$$/net`)
+	if !eventually(func() bool { return hostfile.Exists(c.hosts[0].State + "/processes/afar-2") }) {
+		t.Error("the host takes the others to be on its machine")
+	}
+	c.stop(2)
+	begin(t, on(t, c.hosts[1], "down")).ends(125, "refused by h2")
+	c.running[0].ends(0)
+	c.running[1].ends(0)
+	begin(t, on(t, c.hosts[0], "down")).ends(125, "refused by h1, h2")
+}
+
+// startAfter starts a host with mounts of its own, which a script makes. That has the state folder as $0.
+func (c *cluster) startAfter(host int, script string) *session {
+	cmd := on(c.t, c.hosts[host], "host", "--chip", c.root+"/chip.toml", "--name", fmt.Sprint("h", host))
+	inside := exec.CommandContext(within(c.t, 1), "unshare", append([]string{"-Urm", "sh", "-ec", script + `; exec "$@"`, c.hosts[host].State}, cmd.Args...)...)
+	inside.Env = cmd.Env
+	c.running[host] = begin(c.t, inside)
+	return c.running[host]
 }

@@ -24,6 +24,8 @@ func checkEnvironment() error {
 // stateVariable names the chip of every command that is given none.
 const stateVariable = "ROOKERY_STATE"
 
+const stateDefault = " (default: $" + stateVariable + ")"
+
 // defaultState gives --state the value of stateVariable, unless the command has that flag or one that rules it out.
 func defaultState(cmd *cobra.Command) error {
 	flag, dir := cmd.Flags().Lookup("state"), os.Getenv(stateVariable)

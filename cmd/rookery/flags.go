@@ -16,6 +16,7 @@ import (
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/client"
 	"rookery/internal/replication/instance"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/store"
 )
 
@@ -128,7 +129,7 @@ func checkOutputsDiffer(cmd *cobra.Command) error {
 	writers := map[string]string{}
 	for _, flag := range []string{"stats", "strace-file", "report", "trace", "profile"} {
 		name := cmd.Flag(flag).Value.String()
-		path, err := filepath.Abs(name)
+		path, err := hostfile.Abs(name)
 		if name == "" || name == "-" || err != nil || filepath.Dir(path) == "/dev" || filepath.Dir(path) == "/dev/fd" {
 			continue
 		}
@@ -165,7 +166,7 @@ func (f mounts) Set(text string) error {
 type stateFlag struct{ dir, address, key string }
 
 func addStateFlag(cmd *cobra.Command) *stateFlag {
-	return addStateFlagAs(cmd, "the chip's state folder, `DIR` (default: $"+stateVariable+")")
+	return addStateFlagAs(cmd, "the chip's state folder, `DIR`"+stateDefault)
 }
 
 func addStateFlagAs(cmd *cobra.Command, usage string) *stateFlag {

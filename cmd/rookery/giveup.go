@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -44,7 +45,7 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 	cmd.Flags().StringVar(&opts.Into, "into", "", "a new or empty folder, `DIR`")
 	must(cmd.MarkFlagDirname("into"))
 	cmd.RunE = func(cmd *cobra.Command, others []string) error {
-		ctx, stop := interruptible(cmd)
+		ctx, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()
 		if giveup.HasSetAside(state.dir, opts.Into) {
 			step, done := showSteps()
@@ -53,6 +54,9 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 			if done(); err == nil {
 				say(givenUp, filepath.Join(state.dir, statedir.GivenUpFolder))
 			}
+			return err
+		}
+		if err := giveup.AwaitHosts(ctx, state.dir, opts); err != nil {
 			return err
 		}
 		c, err := state.openAsAdministrator()

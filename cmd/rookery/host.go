@@ -28,7 +28,7 @@ The other commands then work on any host, with that host's --state. See docs/hos
 Under srun, with a chip that names no hosts, the nodes are the hosts and DIR is a folder that they share.`,
 		Args: cobra.NoArgs,
 	}
-	state, flags := cmd.Flags().String("state", "", "this host's state folder, `DIR`"), addChipFlags(cmd)
+	state, flags := cmd.Flags().String("state", "", "this host's state folder, `DIR`"+stateDefault), addChipFlags(cmd)
 	must(cmd.MarkFlagDirname("state"))
 	name := cmd.Flags().String("name", "", "which of the chip file's hosts this is (default: the machine's name)")
 	key := cmd.Flags().String("key", "", "the chip's secret, made if `FILE` is missing (default: the chip file's name with .key added)")

@@ -15,8 +15,8 @@ import (
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/client"
+	"rookery/internal/control/self"
 	"rookery/internal/kernel/debug"
-	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/store"
 )
 
@@ -176,6 +176,9 @@ func sameFile(a, b *os.File) bool {
 	return errA == nil && errB == nil && os.SameFile(first, second)
 }
 
+// jobSignals are those that this process has caught for its job.
+var jobSignals = make(chan os.Signal, 64)
+
 // lendStreams gives a job this process's streams and signals, and its terminal if that is allowed.
 func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 	if job.Waiting, job.Stdin = showProgress, os.Stdin; job.Detach {
@@ -183,24 +186,19 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 	}
 	job.Stdout, job.Stderr = os.Stdout, os.Stderr
 	job.OneOutput = sameFile(os.Stdout, os.Stderr)
-	for fd := range job.Closed {
-		job.Closed[fd] = hostfile.WasClosed(fd)
-	}
+	job.Closed = self.Inherited().Closed
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		job.Crashed = func(c debug.Crash) { say("%v\r", c) } // the terminal may be raw
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
-	signals, continued := make(chan os.Signal, 8), make(chan os.Signal, 1)
-	job.Signals, job.Continued = signals, continued
+	continued := make(chan os.Signal, 1)
+	job.Signals, job.Continued = jobSignals, continued
 	takeBack := func() {}
 	job.Prepared = func(job *client.Job, terminal bool) { // until then there is nothing to lose by just dying
 		for _, sig := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
 			if sig != syscall.SIGHUP || !signal.Ignored(sig) { // nohup
-				signal.Notify(signals, sig)
+				signal.Notify(jobSignals, sig)
 			}
-		}
-		if job.Emulated != nil {
-			signal.Notify(signals, otherSignals()...)
 		}
 		signal.Notify(continued, syscall.SIGCONT)
 		if terminal && allowTerminal {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
 	"rookery/internal/kernel/job/message"
 )
@@ -34,7 +35,9 @@ func main() {
 		os.Exit(int(status))
 	}
 	if err != nil {
-		say("%v", advised(err))
+		if say("%v", advised(err)); errors.Is(err, backup.ErrIncomplete) {
+			os.Exit(backup.IncompleteStatus)
+		}
 		os.Exit(message.Failure)
 	}
 }

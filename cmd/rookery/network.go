@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -17,6 +16,7 @@ import (
 	"rookery/internal/control/client"
 	"rookery/internal/control/gateway"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/hostfile"
 )
 
 func init() { commands = append(commands, gatewayCommand) }
@@ -86,7 +86,7 @@ func leaveGateway(state *stateFlag, id message.JobID, g *gateway.Gateway) error 
 	if state.address != "" {
 		flags, path = []string{"--connect", state.address, "--key"}, state.key
 	}
-	if path, err = filepath.Abs(path); err != nil {
+	if path, err = hostfile.Abs(path); err != nil {
 		return err
 	}
 	cmd := exec.Command(self, append(append([]string{gatewayName}, flags...), path, fmt.Sprint(id))...)

@@ -8,9 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -18,8 +16,10 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/limits"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/store"
 )
 
@@ -61,6 +61,9 @@ func emulate(args []string) error {
 	f := jobFlags{gdb: q.gdb}
 	f.job.Sweep, f.job.Env = true, q.env
 	if f.job.Emulated, err = q.emulated(); err != nil {
+		return err
+	}
+	if err := errors.Join(catchForProgram(), liftLimits()); err != nil {
 		return err
 	}
 	if q.strace {
@@ -105,7 +108,7 @@ func emulatorChip() chip.Options {
 func (q *qemuFlags) emulated() (_ *message.Emulated, err error) {
 	e := &message.Emulated{Program: q.program, CPU: q.cpu, Release: q.release, Limits: map[int]abi.Rlimit{}, Descriptors: client.Inherited()}
 	if q.sysroot != "" {
-		if e.Sysroot, err = filepath.Abs(q.sysroot); err != nil {
+		if e.Sysroot, err = hostfile.Abs(q.sysroot); err != nil {
 			return nil, err
 		}
 		e.Sysroot = strings.TrimSuffix(e.Sysroot, "/")
@@ -121,50 +124,15 @@ func (q *qemuFlags) emulated() (_ *message.Emulated, err error) {
 		}
 		e.Limits[resource] = abi.Rlimit(limit)
 	}
-	// Go's runtime has by now put handlers on the other signals, and unblocked those that it needs. It tells of neither.
-	for _, sig := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGCONT, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU} {
-		if swapAction(sig, nil)[0] == abi.SIG_IGN {
-			e.Ignored = append(e.Ignored, abi.Signal(sig))
-		}
+	e.Ignored, e.Blocked = inheritedSignals()
+	return e, nil
+}
+
+// liftLimits is for those that are the program's. They would also bind the command's work for it, and the chip and the server that it starts.
+func liftLimits() (err error) {
+	for _, resource := range []int{unix.RLIMIT_CPU, unix.RLIMIT_FSIZE} {
+		most := limits.Rlimit(resource).Max
+		err = errors.Join(err, unix.Setrlimit(resource, &unix.Rlimit{Cur: most, Max: most}))
 	}
-	var blocked unix.Sigset_t
-	err = unix.PthreadSigmask(unix.SIG_BLOCK, nil, &blocked)
-	e.Blocked = abi.SigSet(blocked.Val[0])
-	return e, err
-}
-
-// A hostAction is the host's struct sigaction, which begins with the handler.
-type hostAction [4]uint64
-
-// swapAction returns a signal's action, and sets it to next unless that is nil.
-func swapAction(sig syscall.Signal, next *hostAction) (old hostAction) {
-	const sigsetSize = 8
-	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(sig), uintptr(unsafe.Pointer(next)), uintptr(unsafe.Pointer(&old)), sigsetSize, 0, 0)
-	return old
-}
-
-// otherSignals are those that the emulator passes on, beside what every client does.
-func otherSignals() []os.Signal {
-	const firstRealTime = 35 // that Go lets a program catch
-	all := []os.Signal{syscall.SIGABRT, syscall.SIGALRM, syscall.SIGVTALRM, syscall.SIGXCPU, syscall.SIGPWR, syscall.SIGWINCH}
-	for sig := syscall.Signal(firstRealTime); sig <= syscall.Signal(abi.MaxSignal); sig++ {
-		all = append(all, sig)
-	}
-	return all
-}
-
-// A fatalSignal is the one that an emulated program has died of.
-type fatalSignal syscall.Signal
-
-func (s fatalSignal) Error() string { return syscall.Signal(s).String() }
-
-// raise has this process die of it too, with no core of its own. It returns only in the first process of a container, which cannot.
-// Package signal cannot give a signal its default action back.
-func (s fatalSignal) raise() error {
-	runtime.LockOSThread()
-	_ = unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
-	swapAction(syscall.Signal(s), new(hostAction))
-	_ = unix.PthreadSigmask(unix.SIG_SETMASK, new(unix.Sigset_t), nil)
-	_ = unix.Tgkill(os.Getpid(), unix.Gettid(), syscall.Signal(s))
-	return exitStatus(128 + int(s))
+	return err
 }

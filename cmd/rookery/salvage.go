@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,8 @@ func salvageCommand() *cobra.Command {
 	}
 	cmd.Long = cmd.Short + `.
 
-Each job that the chip still held gets a folder under --into, named by its id, with all that was in its /job.
+Each job that the chip still held gets a folder under --into, named by its id, with its /job.
+Of a host's folder, that is the files which jobs have read or written.
 The chip's own files and volumes go to chip.archive there, for "rookery up --from".
 The files may be behind what the job had confirmed, and behind each other. Those that are lost are listed, and
 the exit status is then 1. The chip's own state is not changed.
@@ -39,7 +41,7 @@ On many hosts it reads the disks of all on which "rookery host" runs, and of any
 		if *into == "" {
 			return errors.New("where to? Give a new folder with --into DIR")
 		}
-		ctx, stop := interruptible(cmd)
+		ctx, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()
 		done := showProgress("replaying what is left of the kernels' logs")
 		r, err := salvage.Run(ctx, c, others, *into)

@@ -28,11 +28,11 @@ With --from, the new chip is like the one that was exported, but for what other 
 	state, flags := addStateFlag(cmd), addChipFlags(cmd)
 	from := addFromFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *from != "" {
+			return restore(cmd, state, flags, *from)
+		}
 		ctx, stop := interruptible(cmd)
 		defer stop()
-		if *from != "" {
-			return restore(ctx, state, flags, *from)
-		}
 		err := bringUp(ctx, state, flags)
 		if errors.Is(err, chip.ErrHostIsThere) { // it was started at the same moment
 			err = bringUp(ctx, state, flags)

@@ -41,7 +41,7 @@ If it fails or is interrupted, nothing is lost: run it again. The old chip is ke
 
 For a chip on many hosts, run it on every host at the same time, and then start "rookery host" as before.`
 	opts := upgrade.Options{Say: sayLine}
-	cmd.Flags().StringVar(&opts.State, "state", "", "the chip's state folder, `DIR`")
+	cmd.Flags().StringVar(&opts.State, "state", "", "the chip's state folder, `DIR`"+stateDefault)
 	cmd.Flags().StringVar(&opts.OldBinary, "old", "", "the `BINARY` that made the chip (default: the copy in its folder)")
 	addEndJobsFlag(cmd, &opts.EndJobs)
 	must(cmd.MarkFlagDirname("state"))
@@ -52,7 +52,7 @@ For a chip on many hosts, run it on every host at the same time, and then start 
 		if ofNode := filepath.Join(opts.State, os.Getenv("SLURMD_NODENAME")); chip.UnderSlurm() && statedir.IsState(ofNode) {
 			opts.State = ofNode
 		}
-		ctx, stop := interruptible(cmd)
+		ctx, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()
 		step, done := showSteps()
 		defer done()
@@ -92,7 +92,8 @@ func exportCommand() *cobra.Command {
 "rookery up --from FILE" makes a chip from it, in this release or any later one. A FILE of - is stdout.
 It waits for running jobs, and leaves the chip as it is. One that is down is started for the time, and stays up only if others come to use it.
 If something on the chip changes a file while it is read, the archive is written, the file is named, and the status is 1.
-That archive replaces no earlier one: it is then called FILE.changed.`
+That archive replaces no earlier one: it is then called FILE.changed.
+If some of a job's own files cannot be carried, the archive has all else, the job is named, and the status is 3.`
 	state, exporter := addStateFlag(cmd), backup.Exporter{Say: sayLine}
 	addEndJobsFlag(cmd, &exporter.EndJobs)
 	cmd.Flags().BoolVar(&exporter.Final, "final", false, "for the upgrade of a later release")
@@ -105,7 +106,7 @@ That archive replaces no earlier one: it is then called FILE.changed.`
 		if err != nil {
 			return err
 		}
-		ctx, stop := interruptible(cmd)
+		ctx, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // so that a write fails, and the chip is left as it was found
 		defer showProgress("exporting the chip")()
@@ -124,7 +125,9 @@ That archive replaces no earlier one: it is then called FILE.changed.`
 		} else {
 			written, changed, err = exporter.ExportFile(watched, args[0])
 		}
-		if err != nil || len(changed) == 0 {
+		if err == nil && len(changed) == 0 && exporter.Incomplete {
+			return backup.ErrIncomplete
+		} else if err != nil || len(changed) == 0 {
 			return err
 		}
 		for _, path := range changed[:min(len(changed), 10)] {
@@ -187,7 +190,9 @@ func (f *chipFlags) openArchive(path string) (*backup.File, chip.Options, error)
 }
 
 // restore is `up --from`.
-func restore(ctx context.Context, state *stateFlag, flags *chipFlags, path string) error {
+func restore(cmd *cobra.Command, state *stateFlag, flags *chipFlags, path string) error {
+	ctx, stop := interruptible(cmd, syscall.SIGHUP)
+	defer stop()
 	if _, err := state.open(); err == nil {
 		return errors.New("there is a chip already: leave --from out to resume it, or give --state a new folder")
 	} else if !errors.Is(err, statedir.ErrNoChip) {

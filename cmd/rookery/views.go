@@ -33,7 +33,11 @@ func logsCommand() *cobra.Command {
 		say("%d bytes of the job's %s are left out here: its client has had them, and the chip keeps at most %d MiB",
 			bytes, [...]string{message.Stdout: "stdout", message.Stderr: "stderr"}[stream], message.MostOutput>>20)
 	}}
-	log.Blocked = func() {
+	log.Blocked = func(m message.LogBlocked) {
+		if m.Folders {
+			say("the job has ended, but its changes may not be in its folders yet: if those are out of reach, that takes `rookery attach`")
+			return
+		}
 		say("the job has written all that the chip keeps, or must sync or lock its output, and waits for `rookery attach`")
 	}
 	// Off, as in Docker, because the command then lasts as long as the job. It gains no speed. See journal/views.md.
@@ -82,7 +86,7 @@ A job's PATH is from /job unless it begins with a slash. Write ./ before a name 
 			return err
 		}
 		defer showProgress("copying " + from)()
-		interrupted, stop := signal.NotifyContext(cmd.Context(), append(unlessIgnored(syscall.SIGHUP, syscall.SIGINT), syscall.SIGTERM)...)
+		interrupted, stop := signal.NotifyContext(cmd.Context(), append(unlessIgnored(syscall.SIGHUP, syscall.SIGINT), syscall.SIGTERM, syscall.SIGQUIT)...)
 		defer stop()
 		ctx, end := context.WithCancelCause(ctx)
 		defer end(nil)
@@ -91,11 +95,11 @@ A job's PATH is from /job unless it begins with a slash. Write ./ before a name 
 				time.Sleep(cleaningTime)
 			}
 			end(context.Cause(interrupted))
-			stop() // a write to a FIFO may still be waiting
+			stop() // so that a second signal ends the command
 		})
 		err = backup.WithJobFiles(ctx, c, id, func(p *chipfiles.Proxy) error {
 			if fromJob != "" {
-				return p.CopyOut(from, to)
+				return p.CopyOut(ctx, from, to)
 			}
 			return p.CopyIn(interrupted, from, to)
 		})

@@ -359,3 +359,38 @@ CASE(locked_pages_are_resident) {
     CHECK_ERR(mlock(p, PAGE), ENOMEM);
     CHECK_EQ(resident_pages(OK(mmap(NULL, 4 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_LOCKED, -1, 0)), 4), 4);
 }
+
+static long faults_in_touching(volatile char *p, int pages) {
+    struct rusage before, after;
+    OK(getrusage(RUSAGE_SELF, &before));
+    for (int i = 0; i < pages; i++) p[i * PAGE] = 1;
+    OK(getrusage(RUSAGE_SELF, &after));
+    return after.ru_minflt - before.ru_minflt;
+}
+
+CASE(locked_memory_grows_resident_and_within_its_limit) {
+    enum { PAGES = 64, SIZE = PAGES * PAGE, LIMIT = 4 * SIZE };
+    OK(setrlimit(RLIMIT_MEMLOCK, &(struct rlimit){LIMIT, LIMIT}));
+    if (geteuid() == 0) OK(setresuid(1000, 1000, 0));
+    char *p = private_memory(PAGE);
+    OK(mlock(p, PAGE));
+    faults_in_touching(p, 1);
+    CHECK_ERR((long)mremap(p, PAGE, LIMIT + PAGE, MREMAP_MAYMOVE), EAGAIN);
+    p = (char *)OK((long)mremap(p, PAGE, SIZE, MREMAP_MAYMOVE));
+    CHECK_EQ(faults_in_touching(p, PAGES), 0);
+    OK(mlockall(MCL_FUTURE));
+    CHECK_ERR((long)sbrk(LIMIT), ENOMEM);
+    CHECK_EQ(faults_in_touching((char *)OK((long)sbrk(SIZE)), PAGES), 0);
+}
+
+CASE(mlockall_makes_what_there_is_resident) {
+    enum { KIB = 4 << 10 };
+    char *p = private_memory(KIB << 10);
+    OK(mprotect(p + 2 * PAGE, PAGE, PROT_NONE));
+    on_cpu(1);
+    long before = status_kib("VmRSS:");
+    OK(mlockall(MCL_CURRENT | MCL_ONFAULT));
+    CHECK(status_kib("VmRSS:") < before + KIB / 2);
+    OK(mlockall(MCL_CURRENT));
+    CHECK(status_kib("VmRSS:") > before + KIB * 3 / 4);
+}

@@ -49,6 +49,25 @@ static siginfo_t trapped;
 static void note_trap(int signal, siginfo_t *info, void *context) { (void)signal, (void)context, trapped = *info; }
 HELPER(closes) { return close(1) ? errno : 0; }
 
+/* The instruction is jumped over. */
+static int is_admitted(unsigned short op, unsigned k) {
+    const struct sock_filter allow = BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW);
+    struct sock_filter code[] = {BPF_STMT(BPF_ST, 4), BPF_STMT(BPF_JMP | BPF_JA, 1), BPF_STMT(op, k), allow, allow, allow, allow, allow};
+    return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){COUNT(code), code}) == 0;
+}
+
+CASE(filters_have_only_the_instructions_of_linux) {
+    static const unsigned char admitted[] = {0x00, 0x01, 0x02, 0x03, 0x04, 0x05, 0x06, 0x07, 0x0c, 0x14, 0x15, 0x16, 0x1c, 0x1d, 0x20, 0x24, 0x25, 0x2c, 0x2d, 0x34, 0x35,
+                                             0x3c, 0x3d, 0x44, 0x45, 0x4c, 0x4d, 0x54, 0x5c, 0x60, 0x61, 0x64, 0x6c, 0x74, 0x7c, 0x80, 0x81, 0x84, 0x87, 0xa4, 0xac};
+    int wrong = 0;
+    OK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    for (int op = 0; op < 0x200; op++)
+        if (is_admitted(op, 4) != (op < 0x100 && memchr(admitted, op, sizeof admitted))) wrong++, printf("%#x ", op);
+    CHECK_EQ(wrong, 0);
+    CHECK(!is_admitted(BPF_LD | BPF_W | BPF_ABS, SKF_AD_OFF + 1));
+    CHECK(!is_admitted(BPF_ALU | BPF_DIV, 0));
+}
+
 CASE(filters_are_obeyed_everywhere) {
     struct sock_filter beyond[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 64), BPF_STMT(BPF_RET, 0)};
     OK(judge_close(1, SECCOMP_RET_ERRNO | EDOM, 0)), OK(judge_close(1, SECCOMP_RET_LOG, 0));

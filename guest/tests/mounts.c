@@ -622,6 +622,46 @@ CHIP_CASE(no_name_leaves_or_enters_dev_shm) {
     OK(nftw("/dev/shm/tree", remove_entry, 8, FTW_DEPTH));
 }
 
+static int remount_system(int flags) { return mount(NULL, "m", NULL, MS_REMOUNT | flags, NULL); }
+
+MOUNT_CASE(a_tmpfs_is_read_only_in_every_namespace_or_in_none) {
+    TMPFS("m", 0, "");
+    int writer = OK(creat("m/file", 0644));
+    EXITS(CHILD(2, own_mounts(); CHECK_ERR(remount_system(MS_RDONLY), EBUSY)), 0);
+    OK(close(writer)), OK(mkdir("m/before", 0755));
+    EXITS(CHILD(2, own_mounts(); OK(remount_system(MS_RDONLY))), 0);
+    CHECK_ERR(mkdir("m/after", 0755), EROFS);
+    EXITS(CHILD(3, own_mounts(); OK(remount_system(0))), 0);
+    OK(mkdir("m/after", 0755));
+}
+
+MOUNT_CASE(a_removed_file_that_is_in_use_keeps_its_tmpfs_writable) {
+    TMPFS("m", 0, "");
+    for (int i = 0; i < 8; i++) {
+        on_cpu(0);
+        OK(i % 2 ? mkdir("m/gone", 0755) : mknod("m/gone", 0644, 0));
+        on_cpu(i / 2 % 2);
+        int fd = OK(open("m/gone", O_RDONLY));
+        on_cpu(i / 4 * 2);
+        OK(remove("m/gone"));
+        CHECK_ERR(remount_system(MS_RDONLY), EBUSY);
+        OK(close(fd));
+        OK(remount_system(MS_RDONLY)), OK(remount_system(0));
+    }
+}
+
+MOUNT_CASE(a_refused_remount_keeps_the_size) {
+    static char data[256 << 10];
+    TMPFS("m", 0, "size=8m");
+    int fd = OK(creat("m/file", 0644));
+    CHECK_ERR(mount(NULL, "m", NULL, MS_REMOUNT | MS_RDONLY, "size=64k"), EBUSY);
+    CHECK_EQ(write(fd, memset(data, 1, sizeof data), sizeof data), sizeof data);
+    CHECK_ERR(mount(NULL, "m", NULL, MS_REMOUNT | MS_RDONLY, "size=64k"), EBUSY);
+    OK(close(fd));
+    CHECK_ERR(mount(NULL, "m", NULL, MS_REMOUNT | MS_RDONLY, "size=64k"), EINVAL);
+    PUT("m/more", "1");
+}
+
 MOUNT_CASE(watchers_have_heard_when_umount_returns) {
     for (int cpu = 0; cpu < 4; cpu++) {
         TMPFS("m", 0, "");

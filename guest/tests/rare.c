@@ -27,6 +27,18 @@ CHIP_CASE(extended_attributes_are_seen_from_every_cpu) {
     CHECK_ERR(getxattr("f", "user.a", value, sizeof value), ENODATA);
 }
 
+CHIP_CASE(the_names_of_extended_attributes_can_always_be_listed) {
+    char name[256];
+    int fd = OK(creat("f", 0644));
+    for (int i = 0; i < 256; i++) {
+        snprintf(name, sizeof name, "trusted.%0247d", i);
+        OK(fsetxattr(fd, name, "", 0, 0));
+    }
+    CHECK_ERR(fsetxattr(fd, "trusted.a", "", 0, 0), ENOSPC);
+    OK(fsetxattr(fd, name, "new", 3, 0));
+    CHECK_EQ(flistxattr(fd, malloc(65536), 65536), 65536);
+}
+
 /* Only root may. */
 CHIP_CASE(no_path_leads_out_of_a_new_root) {
     char path[PATH_MAX];

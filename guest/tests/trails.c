@@ -23,15 +23,16 @@ CASE(links_outlast_thousands_of_changes_to_the_names_of_one_file) {
     is_called(removed, "c (deleted)");
 }
 
-CASE(a_file_in_a_long_removed_directory_has_its_last_name_or_none) {
-    char link[32], path[PATH_MAX];
+CASE(a_file_in_a_long_removed_directory_has_its_last_name) {
+    char link[32], path[PATH_MAX] = {0};
     on_cpu(0);
-    OK(mkdir("d", 0755));
-    int fd = OK(creat("d/first", 0644));
-    OK(rename("d/first", "d/last")), OK(unlink("d/last")), OK(rmdir("d"));
-    is_called(fd, "last (deleted)");
-    for (int i = 0; i < 4200; i++) OK(mkdir("d", 0755)), OK(rmdir("d"));
+    OK(mkdir("a", 0755)), on_cpu(1), OK(mkdir("a/b", 0755)), on_cpu(0), OK(mkdir("a/b/c", 0755)), on_cpu(2);
+    int fd = OK(creat("a/b/c/first", 0644));
+    on_cpu(0);
+    OK(rename("a/b/c/first", "a/b/c/last")), OK(rename("a", "z"));
+    OK(unlink("z/b/c/last")), OK(rmdir("z/b/c")), OK(rmdir("z/b")), OK(rmdir("z"));
+    for (int i = 0; i < 6400; i++) OK(mkdir("d", 0755)), OK(rmdir("d"));
     sprintf(link, "/proc/self/fd/%d", fd);
-    if (readlink(link, path, sizeof path) < 0) CHECK_EQ(errno, ENOMEM);
-    else is_called(fd, "last (deleted)");
+    OK(readlink(link, path, sizeof path - 1));
+    if (strcmp(path + strlen(getcwd(NULL, 0)), "/z/b/c/last (deleted)")) FAIL("it is called %s", path);
 }

@@ -124,3 +124,23 @@ CASE(newcomer_queues_behind_the_heir_of_an_owner_that_has_ended) {
     *word = owner | FUTEX_WAITERS;
     CHECK_ERR(futex(word, FUTEX_LOCK_PI, 0, NULL, NULL), ESRCH);
 }
+
+CASE(no_plain_call_wakes_or_moves_the_sleeper_of_a_lock) {
+    atomic_int *word = word_on(1), *other = word_on(2);
+    *word = gettid();
+    pid_t child = CHILD(3, lock_and_unlock(word));
+    AWAIT(futex(word, FUTEX_REQUEUE, 0, (void *)1, other) < 0);
+    CHECK_ERR(futex(word, FUTEX_REQUEUE, 1, (void *)0, other), EINVAL);
+    CHECK_ERR(futex(word, FUTEX_WAKE, 1, NULL, NULL), EINVAL);
+    CHECK_ERR(futex(word, FUTEX_WAKE_OP, 1, NULL, other), EINVAL);
+    CHECK_EQ(futex(word, FUTEX_REQUEUE, 0, (void *)0, other), 0);
+    OK(futex(word, FUTEX_UNLOCK_PI, 0, NULL, NULL));
+    EXITS(child, 0);
+    CHECK_EQ(futex(word, FUTEX_WAKE, 1, NULL, NULL), 0);
+    *word = gettid();
+    child = CHILD(3, lock_and_unlock(word));
+    AWAIT(futex(word, FUTEX_REQUEUE, 0, (void *)1, other) < 0);
+    OK(kill(child, SIGKILL));
+    DIES(child, SIGKILL);
+    CHECK_EQ(futex(word, FUTEX_WAKE, 1, NULL, NULL), 0);
+}

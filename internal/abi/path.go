@@ -22,6 +22,9 @@ const (
 	AT_STATX_SYNC_TYPE  = 0x6000
 )
 
+// LinkAcrossShm is not Linux's. As all the flags of root's linkat, it lets the link enter or leave /dev/shm. Archives can have such links.
+const LinkAcrossShm = 0x524b0000
+
 // What access asks about.
 const (
 	X_OK = 1 << iota

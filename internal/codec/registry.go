@@ -48,14 +48,22 @@ func Register(values ...any) {
 // Check compiles every registered type, and reports those that cannot be encoded.
 // Without it, such a type is noticed only when a value of it is first met.
 func Check() error {
-	registry.Lock()
-	defer registry.Unlock()
 	var errs []error
-	for _, tag := range slices.Sorted(maps.Keys(registry.types)) {
-		_, err := planFor(registry.types[tag])
+	for _, t := range Registered() {
+		_, err := planFor(t)
 		errs = append(errs, err)
 	}
 	return errors.Join(errs...)
+}
+
+// Registered lists the types that interfaces may hold, always in the same order.
+func Registered() (types []reflect.Type) {
+	registry.Lock()
+	defer registry.Unlock()
+	for _, tag := range slices.Sorted(maps.Keys(registry.types)) {
+		types = append(types, registry.types[tag])
+	}
+	return types
 }
 
 func registered(tag tag) reflect.Type {

@@ -209,7 +209,7 @@ func withoutMargins(n *node.Node, charged uint64) uint64 {
 
 func (b *borrower) kill(n *node.Node, holdings *proc.Holdings) {
 	if victim, found := holdings.Victim(); found {
-		n.Tell(victim.Kernel, evict{victim.PID})
+		n.Tell(victim.Kernel, evict(victim))
 	}
 	b.kills, b.deadline = b.kills+1, n.Now()+retryGap
 	if m := vm.Of(n); len(holdings.Jobs) == 0 && !holdings.Freeing {
@@ -310,7 +310,7 @@ func (l *loan) add(other loan) {
 }
 
 // evict kills a process, unless it has left or is dying already. So borrowers that choose at the same time kill only one.
-type evict struct{ PID proc.PID }
+type evict proc.Victim
 
 func (e evict) Deliver(n *node.Node, _ node.ID) {
 	p := proc.Of(n).Process(e.PID)
@@ -318,7 +318,7 @@ func (e evict) Deliver(n *node.Node, _ node.ID) {
 		return
 	}
 	job.Report(n, p.Job, fmt.Sprintf("the chip ran out of its %d MiB of memory and killed process %d, which held %d MiB; %s",
-		n.PoolSize()>>20, p.PID, (p.Space.Resident()+p.Space.SharedWeight(map[vm.ObjectID]bool{}))>>20, remedy(n)))
+		n.PoolSize()>>20, p.PID, e.Bytes>>20, remedy(n)))
 	p.Condemn()
 }
 

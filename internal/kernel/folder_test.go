@@ -28,7 +28,7 @@ var flatName = foldermsg.Folder{Account: 1, Top: foldermsg.FileID{Inode: 1}}
 
 // withFolder gives a job a flatFolder as its working directory.
 func (p *program) withFolder(job message.Start) message.Start {
-	job.Root, job.Mounts = p.root, []message.Mount{{Live: flatName, Guest: "/job"}}
+	job.Root, job.Mounts = p.root, []message.Mount{{Live: flatName, Guest: "/job", Dir: "/folder"}}
 	return job
 }
 
@@ -59,6 +59,8 @@ func (f *flatFolder) answer(m any) any {
 		return m
 	case foldermsg.Hold:
 		return foldermsg.Held{Question: m.Question}
+	case foldermsg.ProbeMode:
+		return foldermsg.ModeProbed{Question: m.Question}
 	case foldermsg.Probe:
 		return foldermsg.Probed{Question: m.Question}
 	case foldermsg.Sync:

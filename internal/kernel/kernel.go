@@ -125,6 +125,7 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 		}
 	}
 	n.Urgent = false
+	n.ReviewDate()
 	k.sched.EndWindowInputs()
 	n.FireTimers()
 	k.settle()
@@ -152,7 +153,7 @@ func (k *Kernel) Hints() machine.Hints {
 	h.Rewritten, h.InRoot = k.memory.RewrittenInFiles(), ipc.Lasting(k.node)
 	h.Size = max(h.Files, h.Size-h.InRoot) // that is both charged and kept
 	h.Crowded, h.Queued = k.memory.Crowded(), k.queue.Length()
-	h.InChunks = int64(k.memory.StoredBytes())
+	h.InChunks, h.Monotonic = int64(k.memory.StoredBytes()), k.node.LearntTime()
 	h.Usage = machine.Usage{Memory: k.memory.Charged(), Files: k.memory.FileBytes(), Share: k.node.ShareOf(k.node.ID), DiskFull: k.memory.DiskIsFull()}
 	h.Usage.Jobs, h.Usage.Finished = job.Count(k.node)
 	return h

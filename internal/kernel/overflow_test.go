@@ -26,8 +26,10 @@ type allOnDisk struct {
 	paths []string
 }
 
-func (o *allOnDisk) Wanted(_, _ int64) bool { return true }
-func (o *allOnDisk) Damaged()               { o.damaged() }
+func (o *allOnDisk) Backs(int64) {}
+
+func (o *allOnDisk) Wanted() bool { return true }
+func (o *allOnDisk) Damaged()     { o.damaged() }
 
 func (o *allOnDisk) Open() (int, error) {
 	o.paths = append(o.paths, fmt.Sprint(o.dir, "/", len(o.paths)))
@@ -100,5 +102,48 @@ func TestSealsAreInvisible(t *testing.T) {
 	}
 	if err != nil || len(disk.paths) == 0 {
 		t.Errorf("%d copies have overflowed; the job: %v", len(disk.paths), err)
+	}
+}
+
+// fillingHost is full at one look in some, once a core has most of its frames.
+type fillingHost struct {
+	allOnDisk
+	backed, peak, looks int64
+}
+
+func (o *fillingHost) Backs(more int64) { o.backed, o.peak = o.backed+more, max(o.peak, o.backed+more) }
+
+func (o *fillingHost) Wanted() bool {
+	const calm, full = 400, 8
+	if o.peak >= 6<<20 {
+		o.looks++
+	}
+	return o.looks%(calm+full) >= calm
+}
+
+// runAlone runs a guest that is to print "ok" on a chip of one kernel.
+func runAlone(t *testing.T, factory machine.Factory) {
+	chip := sim.New(sim.Options{Kernels: 1, Seed: 1, Factory: factory})
+	defer chip.Close()
+	finish, err := start(chip)
+	if err == nil {
+		err = finish()
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPagesGoToTheDiskBeneathARunningGuest(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/stirrer.c")
+	disk := &fillingHost{allOnDisk: allOnDisk{dir: t.TempDir(), damaged: func() { t.Error("a sound frame is reported") }}}
+	host := kernel.Host{Disk: &guest.disk, Overflow: disk}
+	if translator := jit.New(""); translator != nil {
+		host.Engine = translator
+	}
+	runAlone(t, func(id int, send machine.Send) machine.Machine { return kernel.New(guest.config(1, 0), id, host, send) })
+	if len(disk.paths) == 0 {
+		t.Errorf("nothing has gone there in %d looks", disk.looks)
 	}
 }

@@ -42,10 +42,10 @@ func relieveDisk(n *node.Node) {
 	}
 }
 
-// leastBurden is what processes must hold for a kill to help: more than next to nothing, and not little beside the kernel's files.
+// leastBurden is what processes must hold to be the cause: more than the disk has set aside for four copies of, and not little beside the kernel's files.
 func leastBurden(n *node.Node) uint64 {
-	const leastWeight, partOfFiles = 1 << 20, 8
-	return max(leastWeight, vm.Of(n).FileBytes()/partOfFiles)
+	const leastWeight, partOfFiles = 8 << 20, 8
+	return max(leastWeight, (vm.Of(n).FileBytes()+uint64(vm.Of(n).Kept()))/partOfFiles)
 }
 
 // An inquest asks every kernel who has the pipes and sockets of this one open.

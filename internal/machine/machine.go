@@ -216,6 +216,8 @@ type Hints struct {
 	InRoot int64
 	// InChunks is the bytes of the pages that are in chunks, and so no part of the Size.
 	InChunks int64
+	// Monotonic is the clock by which its timers run.
+	Monotonic int64
 }
 
 // Usage is what a machine's guests have.

@@ -34,6 +34,8 @@ func (p *framePool) give(f *Frame, number int, used, zero bool) {
 	*f = Frame{Bytes: (*[PageSize]byte)(p.from(number)), number: uint32(number)}
 	if o := &p.overflow; o.has(number) {
 		used, o.unsealed = true, append(o.unsealed, f) // even its zeros may have rotted
+	} else {
+		o.note(number, f)
 	}
 	if used && zero {
 		clear(f.Bytes[:])
@@ -48,6 +50,7 @@ func (c *Core) Free(f *Frame) {
 	} else {
 		c.frames.used.add(int(f.number))
 	}
+	c.frames.overflow.note(int(f.number), nil)
 	f.Bytes, f.sealed = nil, false
 }
 
@@ -180,6 +183,8 @@ func mapAligned(file int, offset int64, size uintptr) []byte {
 }
 
 func memoryFile() (int, error) { return unix.MemfdCreate("rookery-frames", unix.MFD_CLOEXEC) }
+
+func (p *framePool) sparePages() int { return p.used.count + p.idle + p.ordered*blockPages }
 
 // trim gives the free pages back to the host.
 func (p *framePool) trim() {

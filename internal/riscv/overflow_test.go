@@ -14,11 +14,15 @@ type testOverflow struct {
 	dir     string
 	wanted  bool
 	damaged int
+	// It is also wanted while more than most is backed, unless that is 0.
+	backed, most int64
 }
 
 func (o *testOverflow) Damaged() { o.damaged++ }
 
-func (o *testOverflow) Wanted(_, _ int64) bool { return o.wanted }
+func (o *testOverflow) Backs(more int64) { o.backed += more }
+
+func (o *testOverflow) Wanted() bool { return o.wanted || o.most > 0 && o.backed > o.most }
 
 func (o *testOverflow) Open() (int, error) {
 	return unix.Open(o.dir+"/overflow", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -149,5 +153,38 @@ func TestAFullHostBacksNoFramesThatItWasGivenBack(t *testing.T) {
 			t.Errorf("in blocks %v: %d blocks on the disk, where 20 hold all", inBlocks, n)
 		}
 		c.Close()
+	}
+}
+
+func TestFramesThatAreInUseLeaveAHostThatFillsLater(t *testing.T) {
+	for _, inBlocks := range []bool{false, true} {
+		c, o := NewCore(0, nil), &testOverflow{dir: t.TempDir()}
+		c.frames.wantsFile = true
+		c.SetOverflow(o)
+		layout, frames := c.NewLayout(), make([]Frame, 20*blockPages)
+		for i := range frames {
+			if inBlocks {
+				layout.Alloc(&frames[i], uint64(i)*PageSize, true)
+			} else {
+				c.Alloc(&frames[i], true)
+			}
+			binary.LittleEndian.PutUint64(frames[i].Bytes[:], uint64(i))
+		}
+		o.most = 12 * blockSize
+		c.Trim()
+		var info unix.Stat_t
+		if err := unix.Fstat(c.frames.file, &info); err != nil || info.Blocks*512 != o.backed || o.backed > o.most || o.backed <= o.most-blockSize {
+			t.Errorf("in blocks %v: the host backs %d bytes, was told of %d, and has room for %d (%v)", inBlocks, info.Blocks*512, o.backed, o.most, err)
+		}
+		for i := range frames {
+			f := &frames[i]
+			sealed := f.Sealed()
+			if f.Unseal(); sealed != c.frames.overflow.has(int(f.number)) || o.damaged > 0 || binary.LittleEndian.Uint64(f.Bytes[:]) != uint64(i) {
+				t.Fatalf("in blocks %v: frame %d is wrong, or is sealed (%v) in the wrong place", inBlocks, i, sealed)
+			}
+		}
+		if c.Close(); o.backed != 0 {
+			t.Errorf("%d bytes are still counted for a core that is closed", o.backed)
+		}
 	}
 }

@@ -45,17 +45,18 @@ func (c *Core) Close() {
 	c.frames.close()
 }
 
-// Trim gives spare memory back to the host.
+// Trim gives spare memory back to the host, and more if that is full. It may Seal.
 func (c *Core) Trim() {
 	c.releaseSpaces()
 	c.dropPrivateCode()
 	c.frames.trim()
+	if c.HasUnsealed() {
+		c.Seal()
+	}
 }
 
 // Spare is the bytes of free pages that the host still backs.
-func (c *Core) Spare() int64 {
-	return int64(c.frames.used.count+c.frames.idle+c.frames.ordered*blockPages) * PageSize
-}
+func (c *Core) Spare() int64 { return int64(c.frames.sparePages()) * PageSize }
 
 // TrimTo gives free pages back to the host, if the core may have more than so many bytes of pages.
 func (c *Core) TrimTo(bytes uint64) {
@@ -234,7 +235,7 @@ func (c *Core) enter(s *space, code uintptr, left int64) int64 {
 	} else {
 		c.engine.Enter(state, code)
 	}
-	c.unsampled += slice - state.Left
+	c.unsampled += max(1, slice-state.Left) // or a jump to itself would be given too short a slice for ever
 	s.sinceEntry += slice - state.Left
 	s.account(slice - state.Left)
 	return left - slice + state.Left

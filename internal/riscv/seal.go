@@ -29,10 +29,13 @@ func (f *Frame) diskBlock() *diskBlock {
 }
 
 // HasUnsealed reports whether Seal may have anything to do.
-func (c *Core) HasUnsealed() bool { return len(c.frames.overflow.unsealed) > 0 }
+func (c *Core) HasUnsealed() bool {
+	return c.frames.shouldSpill() || len(c.frames.overflow.unsealed) > 0
+}
 
-// Seal seals every frame that is on a disk. The kernel must call Unseal before it next uses the Bytes of one.
+// Seal seals every frame that is on a disk, or should be. The kernel must call Unseal before it next uses the Bytes of one.
 func (c *Core) Seal() {
+	c.frames.spill()
 	o := &c.frames.overflow
 	for _, f := range o.unsealed {
 		if b := o.blocks[int(f.number)/blockPages]; b != nil && f.Bytes != nil && !f.sealed { // it may have been freed, or used again

@@ -8,6 +8,9 @@
 
 **Fix.** Only in part. A file that was made or replaced in the absence, as most editors do it, is now known by its birth time. Two writes in place leave no trace of the first, and nobody watches the folder meanwhile. Tried on paper and rejected: the mtime, which another carried job's changes set to a time in the same span; and calling every later change a conflict, which would fail each job whose source was edited after its end.
 
+No rule can do better. One write after the read, and two writes around it, leave the same archive and the same inode. The first is no conflict, so the second cannot be one.
+The harm that the check is for does not follow either: the second write dates the source after the read, so `make` builds again unless that write fell within the very step, as on Linux.
+
 **Test.** `TestWhatACarriedJobUsedIsFoundUnderTheHostsNames`, and test/open/K10-a-later-write-hides-a-stale-read for the rest.
 
 **Cost.** None.

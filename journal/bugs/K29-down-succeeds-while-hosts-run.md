@@ -12,4 +12,8 @@ A record of an earlier `down` was thought of, so that a second could succeed any
 
 **Test.** `TestDownFailsForALivingHostBehindAFirewall`, `TestDownFailsForALivingChipWhoseHostsHaveAllBeenReplaced`, `TestDownFailsForWhatItCannotKnow` and `TestDownSeesThatHostsOfItsOwnMachineHaveStopped` in test.
 
-**Cost.** On several machines, `down` ends with 125 if a member was stopped before, as it did for a machine that is switched off. If the chip file reaches every host through a local tunnel and all of those have closed, it still ends with 0.
+**Cost.** On several machines, `down` ends with 125 if a member was stopped before, as it did for a machine that is switched off.
+
+**Later.** It still ended with 0 for a host behind a local tunnel that had closed, and for a firewalled one that was no longer a member. A host now notes who has answered at an address of its machine without being present, and `down` is then sure of none.
+It also looks for the presence and the calls of hosts that are no members (`TestDownFailsForAHostBehindATunnelThatHasClosed`, `TestDownFailsForALivingHostThatIsNoLongerAMember`).
+A lost host on another machine that nobody hears still counts as gone. It can commit nothing, and otherwise each `down` after any loss would fail.

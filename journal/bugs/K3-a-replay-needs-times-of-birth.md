@@ -12,6 +12,6 @@
 
 **Left** Old versions of Linux have no handles on overlayfs. An archive does not carry generations. A file whose last link is outside the folder is not written again: the job had removed it without a sync, so Linux may lose those bytes too.
 
-**Test** `TestAReplayTellsApartTwoFilesWithOneInode`.
+**Test** `TestAReplayTellsApartTwoFilesWithOneInode`. The audit's scene `folder-power` passed once with its folders on xfs and uneven write-back: seed 938923178, 13 faults.
 
 **Cost** One call for each new file on such a file system.

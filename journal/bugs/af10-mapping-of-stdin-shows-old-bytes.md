@@ -8,7 +8,7 @@
 
 **Fix.** It is filled again for each mapping, once the job may have changed the file.
 
-**Left, by reading.** A mapping that was made before the write shows it only once another is made.
+**Left, by reading.** A mapping that was made before the write shows it only once another is made. Nobody tells the job of a change, since the file need not be in a folder.
 
 **Test.** `TestAStdinFileUnderExecIsAFile`.
 

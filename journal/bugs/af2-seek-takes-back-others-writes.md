@@ -8,7 +8,7 @@
 
 **Fix.** The host makes the one `lseek`, with the job's `whence`. For an output that is an edit in its stream.
 
-**Left.** A seek of an output moves the host's offset rightly, but returns the position that followed from the client's last answer. A `sendfile` from a shared description still reads at the offset and then sets it.
+**Left.** A seek of an output moves the host's offset rightly, but returns the position that followed from the client's last answer. A `sendfile` from a shared description still reads at the offset and then sets it, as Linux's does, which takes no lock on the offset either.
 
 **Test.** `TestAnInheritedDescriptorIsTheHostsOwn`, "seeks to the end" and "relative seeks".
 

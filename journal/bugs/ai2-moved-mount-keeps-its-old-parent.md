@@ -8,7 +8,9 @@
 
 **Fix** One function, `whereNow`, says where a mount is, for both ways and so for `getcwd`.
 
-**Left** `rmdir` and `rename` give `EBUSY` at the mount's first name, and not at its new one. If the host removes the moved directory, the mount covers its first name again.
+**Later** `rmdir` and `rename` gave `EBUSY` at the mount's first name, and not at its new one. They now look the name up.
+
+**Left** If the host removes the moved directory, the mount covers its first name again, as it does if that was never moved. So a job cannot write what was given as `:ro` by that name.
 
 **Tests** `TestAMountGoesWithTheDirectoryThatTheHostMoves`.
 

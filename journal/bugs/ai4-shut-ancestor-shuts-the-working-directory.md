@@ -1,13 +1,13 @@
-# ai4: a shut ancestor shuts the working directory (open)
-
-**How it showed.** For a user who is not root, `cd a/b; chmod 0 ..; cat f` gives EACCES. Linux looks at no directory above. 0b1bbdee has it too.
+# ai4: a shut ancestor shut the working directory
 
 **Found by** a model that tested the fixes of live folders.
 
-**Cause.** By reading: the server finds a file by its whole path from the top, though it holds the working directory.
+**Showed** For a user who is not root, `cd a/b; chmod 0 ..; cat f` gave `EACCES`. Linux looks at no directory above. An open file beneath such a directory missed the host's writes.
 
-**Fix.** Not tried. It could begin at a held directory on the way.
+**Cause** The server found each file by its whole path from the top. The gateway dropped its news of a held file that still had a name.
 
-**Test.** test/open/ai4-shut-ancestor-shuts-the-working-directory.
+**Fix** After `EACCES` it goes from a directory of which it has a descriptor (`foothold.go`). It hears late of a working directory. So for a moment it also keeps those that jobs have just left, and those in one that a job shuts. Such news is always taken.
 
-**Cost.** None.
+**Tests** `pastStories` in `TestRandomCallsComeOutAsOnLinux`.
+
+**Cost** A descriptor for each such directory, for two seconds.

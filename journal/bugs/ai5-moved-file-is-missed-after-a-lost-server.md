@@ -8,7 +8,9 @@
 
 **Fix** A server that is not the first searches the folder for the file of such an append or lock (`regain`).
 
-**Left** A file that has left the folder by then cannot be found, and a directory is not searched for. The append then goes to the name, and the lock is granted.
+**Later** A directory is searched for too. A file that has left the folder cannot be found, and its append went to the name. If a server had held it, the bytes now go to the refuge, with status 125 (`TestAnAppendGoesToNoOtherFileIfItsOwnLeftWhileThereWasNoServer`).
+
+**Left** The lock of such a file is granted. The command names the file, and the status is 125.
 
 **Tests** `TestAnOpenFileThatMovesWhileThereIsNoServerIsFoundAgain`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It begins again only if the file's size or mtime has changed.
 
-**Left.** The copy is never cut, so after a truncation a new mapping has old bytes beyond the file's end.
+**Second fix.** The copy was never cut, so after a truncation a new mapping had old bytes beyond the file's end, and it missed the host's changes. Each `mmap` now asks the client, and cuts and fills the copy if the file has changed: see `TestANewMappingOfStdinShowsTheHostsChanges`. That costs a round trip.
 
 **Test.** `TestAStdinFileUnderExecIsAFile`.
 

@@ -12,5 +12,16 @@
 
 **Cost.** Unmounting a watched tmpfs waits for every kernel.
 
-**Still open.** Seeds 39, 254, 735 and 973 of those 1,000 differ, each after a whole file system was made read-only. Linux refuses that while a removed file is in use, and applies it in every namespace.
-Both need a record of the file system that all namespaces share, and there is none. test/open/ak10-read-only-file-system shows them.
+## A tmpfs that is made read-only
+**How it showed.** Seeds 39, 254, 735 and 973 of those 1,000 still differed. Linux refuses such a remount while a removed file is in use, and applies it in every namespace.
+
+**Cause.** Each namespace has its own copy of a file system's flags.
+
+**Fix** (fs/mount_spread.go). A remount first asks every kernel for writers in any namespace, and for removed files that are open. Once it has succeeded, the tmpfs's anchor has every table follow. All 1,000 seeds now agree.
+One record that all namespaces share would be exact under races too, but each write would need a grant of it.
+
+**Test.** `a_tmpfs_is_read_only_in_every_namespace_or_in_none` and `a_removed_file_that_is_in_use_keeps_its_tmpfs_writable` in guest/tests/mounts.c.
+
+**Cost.** A remount of a tmpfs without `MS_BIND` waits for every kernel.
+
+**What remains,** by the code: a writer or a new namespace that begins elsewhere during the remount can miss it, and a removed directory is overlooked once its kernel has [forgotten it](n131-proc-shows-an-old-name.md). Other file systems are still remounted for one namespace.

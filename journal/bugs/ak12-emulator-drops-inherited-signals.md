@@ -12,4 +12,10 @@
 
 **Cost.** None.
 
-**Still open.** Before any code of the program runs, the runtime replaces the other actions, such as SIGPIPE's, and unblocks the signals that it needs. It keeps the old values only in private variables, so pure Go has no supported way to them. Pipes and sockets above descriptor 2 are not passed on either. test/open/ak12-emulator-loses-what-it-inherits shows both.
+**Second fix.** Pipes, sockets and all else without a name above descriptor 2 were closed to the program, so `<(...)` and make's jobserver failed. The client now makes each read and write there, without waiting, and reports readiness.
+A signal of job control that was blocked at the start is passed on. See `TestAnInheritedPipeIsTheHostsOwn` and `TestTheEmulatorDoesAsQemu/a_blocked_SIGTSTP`. Each call costs a round trip. All such descriptors look like pipes, so `send` and `splice` fail on them.
+
+**Third fix.** Before any Go code runs, the runtime replaces the other actions, such as SIGPIPE's, and unblocks the signals that it needs. [An entry point of our own](../before-the-runtime.md) now notes them first.
+See `TestWhatIsInherited`, and `TestTheEmulatorDoesAsQemu`, "all signals inherited" and "an ignored SIGPIPE".
+
+**Failed attempt.** Naming the runtime's records with `go:linkname`. The linker refuses it: "invalid reference to runtime.fwdSig".

@@ -8,8 +8,9 @@
 
 **Fix** As for [ab2](ab2-new-job-is-served-by-a-stand-in.md): while that job runs, new ones get another tree, unless one of their folders is in use in the first.
 
-**Left** A job that was running in the copy or above it before the `attach` still shares that tree.
+A job that was running in the copy or above either before the `attach` still shared that tree, and both got `ENOENT`. Such an `attach` is now refused.
+At first the other job was overlooked if it had no server just then.
 
-**Tests** `TestAJobThatGoesOnInACopySharesNothingWithNewOnes`.
+**Tests** `TestAJobThatGoesOnInACopySharesNothingWithNewOnes`, `TestAJobIsNotTakenToACopyInAnothersFolder`, `TestAJobIsNotTakenToACopyInTheFolderOfOneWithNoServer`.
 
-**Cost** As for ab2.
+**Cost** As for ab2. Of two jobs with no client, the one with the outer folder must be attached first. If each has a folder above one of the other's, one must be collected in its first folders.

@@ -6,6 +6,15 @@
 
 **Cause** Ids have no time of birth on overlayfs, since that changes when a file is first written.
 
-**Fix** None: it is open.
+**Fix** Where there is no lasting time of birth, a directory's id has a hash of its file handle. That holds the inode's generation, and a copy-up keeps it. A job from an archive of 0.2.0 is served with the ids that it knows.
 
-**Failed** Another account if the time of birth differs. A copy-up changes that too, so a second job missed the first one's writes (ao6), and it was undone. A file handle might tell the two apart.
+**Second fix** Linux before 6.6 gives no such handle on overlayfs, and an overlay of a user namespace gives one with no generation. But a directory that has been copied up counts one link.
+So one with more links and another time of birth is another directory. Its job gets another account, and a restarted `folder_server` does not take it up.
+
+**Left** There, a job whose folder only holds the new directory still takes it for the old one: that is in test/open. The time of birth cannot go in the id, since nothing tells a directory that may yet be copied up from one that was made in the upper layer.
+
+**Tests** `TestANewDirectoryGetsNoChangesOfARemovedOneWithItsNumber`, `TestDirectoriesAreToldApartOnTheOverlayOfAUserNamespace`.
+
+**Cost** One more call for each `stat` of a directory there.
+
+**Failed** Another account whenever the time of birth differs. A copy-up changes that too, so a second job missed the first one's writes (ao6), and it was undone.

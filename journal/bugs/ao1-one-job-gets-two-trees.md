@@ -6,7 +6,7 @@
 
 **Cause** An account was chosen for each folder apart, also by mounts and times of birth, and one that had had a stand-in was shunned for good.
 
-**Fix** One account is chosen for all folders of a job, and only stand-ins count. So [an2](an2-job-has-another-clients-mounts.md), of which ao3 is a form, and [an3](an3-new-directory-gets-a-removed-ones-changes.md) are open.
+**Fix** One account is chosen for all folders of a job, and only stand-ins count. So [an2](an2-job-has-another-clients-mounts.md), of which ao3 is a form, and [an3](an3-new-directory-gets-a-removed-ones-changes.md) needed other fixes.
 
 **Tests** `TestAllFoldersOfAJobAreOneTreeAfterAStandIn`.
 

@@ -28,3 +28,6 @@ Or no fault or fork could be private: each would wait until a majority of the ke
 **Test.** `sysinfo_counts_what_has_just_happened`, in guest/tests/answers.c; `TestSysinfoNeedsNoBystander`, in internal/kernel; internal/riscv/discard_test.go.
 
 **Cost.** A call whose figures are read takes two messages for each kernel, as `/proc/meminfo` does. `make -l` makes one for each job that it starts. A compiler's call takes none: eight small compiles on 32 kernels took 908 messages, for 1,029.
+
+**Libraries (K35), tried and not kept.** Without the test of `c.Library` in `regular.Map`, a library is mapped as any file is. 48 runs of perl from a folder on 16 kernels then sent 6,400 to 6,600 messages for 1,800, and took 1.8 to 2.4 times as long, in three pairs on a crowded host.
+Every sysroot and every toolchain in a folder or a layer would pay that, so that a program whose library is overwritten in place crashes as on Linux.

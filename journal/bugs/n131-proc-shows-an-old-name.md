@@ -62,5 +62,21 @@ If a kernel's trails pass what its pipes may hold (16 MiB is some 100,000 steps)
 
 **Test.** guest/tests/trails.c, and fs/trails_test.go. None reaches the refusal.
 
-**What remains.** That refusal, which the second design would avoid. Each kernel still remembers only 4,096 removed directories: past those, a file that was renamed and then removed with its directory is rightly called deleted, but by the path that it was opened by.
+**What remains.** That refusal, which the second design would avoid.
 And by the code, not seen: if one hard link is renamed away and made again while an open of it is under way, that open may follow the older one.
+
+## Past 4,096 removed directories
+**How it showed.** A kernel remembered only so many. After that, the link of a file that had been removed with its directory failed with `ENOMEM`.
+
+| design | |
+|---|---|
+| an open file that loses a name holds that directory | exact, but messages for each such `unlink`, and a race with `rmdir` |
+| a kernel asks before it forgets | chosen. Nothing waits for it |
+
+**Fix** (fs/former.go). An inode's home notes where an open file has lost a name. Before a kernel forgets directories, it gathers those notes from all kernels, and keeps the directories that they name, and those above.
+
+**Test.** `a_file_in_a_long_removed_directory_has_its_last_name` in guest/tests/trails.c, which no longer takes `ENOMEM` for an answer.
+
+**Cost.** A question to every kernel for each 4,096 directories that one removes.
+
+**What remains.** The refusal, if open files need more than 2,048 directories, or if a kernel is silent while another removes 10,000.

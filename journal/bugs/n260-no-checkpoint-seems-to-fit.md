@@ -12,4 +12,4 @@ So a new chain is put at 63 MB, which is 108 MB more for the three, and 89 MB ar
 
 **Fix.** Every rewritten page is measured, from when writes are first slowed and not only once they are held: see [n161](n161-heap-is-taken-for-swollen-files.md). The reproducer then passed three runs of three.
 
-**Test.** `TestAStoreThatSwellsNothingIsNotRefused/heap`. It allows five minutes, so the reproducer stays, with its limit of 15 s, as `test/audit/stream-after-stores`.
+**Test.** `TestAStoreThatSwellsNothingIsNotRefused/heap`. It allows the reproducer's 15 s, or three times what a new chip needs at the same time. The reproducer stays as `test/audit/stream-after-stores`.

@@ -15,6 +15,9 @@
 **Second fix.** After the five seconds the call now lets the signal in and begins again, so a stopped client no longer causes an old size (`TestASignalDoesNotMakeTheSizeOfStdinStale`).
 
 **Still open.** [test/open/n261](../../test/open/n261-absent-client-leaves-an-old-size) shows the old size with no client. Only a client can see the file.
-To wait for one instead would hold up every detached job that so much as looks at its stdin. [No design avoids both](../standard-streams.md#what-no-design-avoids).
+To wait for one was built. `stat -` then stayed `blocked`, while detached runs of make with gcc, perl, git and tar finished. But Python calls `fstat` on stdin as it starts, as `strace` showed on the host,
+so any build that uses it would stop when detached from a `while read` loop. So only `SEEK_END` now waits (`TestASeekToTheEndOfStdinWaitsForAClient`), and the rest was undone. [No design avoids both](../standard-streams.md#what-no-design-avoids).
+A status of 125 from `attach` was weighed, and not built. An `attach` that lacks the file cannot tell whether the size was old, so every detached Python would fail.
+One that has it cannot tell whether the job used the size: `cat` asks too, and the manual promises that it goes on in a file that has grown.
 
 An independent attack measured stdin from four threads under a fast timer, beside an exec and with a client that was stopped for a while, and found nothing.

@@ -8,7 +8,7 @@
 
 **Fix.** Frames go to the disk 32 MiB sooner. The same cases then held up to 472, 480 and 499 MiB. Those processes are still not counted, as [n293](n293-heaps-pass-the-hosts-memory.md) says of the instances' heaps.
 
-**Test.** `TestOverflowLeavesASmallHostRoomForItsProcesses` (internal/instance). The test above is as it was.
+**Test.** `TestFramesMakeWayForAllLivingProcesses`, since ad5 replaced the fixed allowance. The test above is as it was.
 
 **Cost.** After a fault that overfills a host, up to 32 MiB more of its guests' memory is on the disk.
 

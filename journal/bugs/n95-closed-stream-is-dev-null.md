@@ -16,7 +16,5 @@ So the client tries to link the descriptor to a name that is taken, on a thread 
 
 **Cost.** A field in `Start`. A job that runs already keeps its streams, so to `attach` a closed one is still `/dev/null`.
 
-**Still open.** An older Linux asks for the privilege whoever has opened the file, and no other call is known to compare those credentials. There the client cannot tell, and takes the stream for `/dev/null`.
-test/open/n95-closed-stream-is-dev-null shows that, with a filter that makes `linkat` answer as it did then.
-
-**Attack.** An independent attack ran the client without privileges, and under `setsid`, `nohup`, `strace` and a user namespace. No real `/dev/null` was taken for closed. One would be on a Linux that let anyone link any descriptor.
+**Second fix.** An older Linux asks for the privilege whoever has opened the file, so there the stream was still taken for `/dev/null`. And it was a wrong guess that a plain `go build` can run nothing before the runtime.
+[An entry point of our own](../before-the-runtime.md) now looks at the three descriptors, and the trial of `linkat` is gone. See `TestWhatIsInherited`.

@@ -50,4 +50,13 @@ Only pages go to the disk, and not a kernel's tables, pipes and sockets, which a
 
 An independent attack ran the reproducer with a disk under `/var/tmp`. The hosts kept to their memory and left no file. A `/var/tmp` that fills was only reasoned about: its blocks are allocated first.
 
-**Since then.** Heaps are counted ([counting-heaps.md](../counting-heaps.md)). The rest is a limit in docs/survival.md, and the reproducer has gone.
+**Since then.** Heaps are counted ([counting-heaps.md](../counting-heaps.md), [ad5](ad5-host-passes-its-memory-after-a-loss.md)).
+
+## K53: a stand-in that grows where there is no disk
+**Fix.** It need not run at all, since the kernel's own instance will be back or its host removed. So its threads stand still, it offers the kernel to the other seats, and `status` says why (`replica/memory.go`). Nor is a kernel loaded there if it would not fit beside the heaps.
+
+**Test.** `TestAStandInWithNoDiskKeepsToItsMemory`, which was the reproducer, and `TestAStandInThatOutgrowsItsHostWaits`.
+
+**Cost.** Such a kernel waits where it used to run.
+
+**Left.** The heir of a host that has been removed runs its kernels all the same, since nothing would end that wait. test/open/p2-host-passes-its-memory now shows this.

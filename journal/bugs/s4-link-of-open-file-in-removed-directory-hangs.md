@@ -8,7 +8,7 @@
 
 **Fix** The gateway knows all the names that a file has in the folder, so none means `ENOENT`. The server reports the whole status of a held file that has left the folder, with its links.
 
-**Left** If the host has moved the file out of the folder, Linux makes the link. The job gets `ENOENT`.
+**Later** If the host had only moved the file out of the folder, Linux made the link and the job got `ENOENT`. The server now makes it from its descriptor, as `pastStories` tests.
 
 **Tests** `TestAnOpenFileThatHasLeftItsFolderIsStillTheHosts`, which plays each story on Linux too.
 

@@ -8,8 +8,8 @@
 
 **Fix.** The first two give 125, and the chip keeps the job in the first. In the third the client tries another link for five seconds, and then says so.
 
-**Test.** `TestAttachDoesNotWriteInOrderWhatBelongsElsewhere`, `TestBytesOfAFileThatNoReaderGotFailTheCommand` and `TestAJobIsCollectedThoughItsClientLosesTouchAtTheEnd`.
+**Test.** `TestAttachDoesNotWriteInOrderWhatBelongsElsewhere`, `TestNoByteOfStdinGoesToTwoReadersInSilence` and `TestAJobIsCollectedThoughItsClientLosesTouchAtTheEnd`.
 
 **Cost.** Up to five seconds more at the end of a command whose chip is silent.
 
-**Left.** Under `run` and `exec`, another program that meets the end of a shared stdin file while the job's client has read ahead cannot be noticed: see [test/open](../../test/open/streams-shared-stdin-is-read-ahead).
+**Since.** The second case went with [the reading ahead](K25-another-reader-of-stdin.md), and its test with it.

@@ -6,12 +6,13 @@
 // unless the folder is deserted: then it is told that it has won.
 // What a server makes for O_EXCL has a mark, until the ledger has its id. An unlink leaves a witness, which is a mark too.
 // A plain removal leaves none: it stands for rmdir and rename, and for an unlink on another mount than the ledger's.
+// A deputy makes that, and writes a receipt, unless it is killed together with the server.
 //
 // Properties:
-//   - Both win the name only if the folder was deserted, or a plain removal had been begun. The job then ends with a Problem, or with a Note for such a removal.
+//   - Both win the name only if the folder was deserted, or a deputy was killed. The job then ends with a Problem.
 //   - No mark is left.
 //   - A file that the host has made keeps its name beside an open, since the two may be about to lock it.
-//   - There is no Problem unless both have won.
+//   - There is no Problem unless both have won, or a deputy was killed.
 package main
 
 import (
@@ -21,17 +22,17 @@ import (
 )
 
 var variants = map[string]string{
-	"lease":           "the job is told that it has won while its server lives",
-	"impatient":       "the job is told that it has won whenever its server dies",
-	"doubt-conflicts": "what is found after a change was begun is taken for the host's",
-	"doubt-counts":    "a Note is not enough for a removal that had been begun: this is the limit in docs/folders.md",
-	"no-mark":         "whatever is found after a change was begun is taken for the job's",
-	"no-witness":      "an unlink leaves no witness, and is judged as if it did",
-	"early-unmark":    "the mark is taken off before the ledger has the id",
-	"silent-create":   "an empty file of the host's will do for one that the job has made with O_EXCL",
-	"silent-remove":   "it is no conflict that what the job has removed has gone",
-	"trust-look":      "a call of the server's that fails for what has come since its look is taken to be done",
-	"open-contested":  "an open is treated as O_EXCL is",
+	"lease":          "the job is told that it has won while its server lives",
+	"impatient":      "the job is told that it has won whenever its server dies",
+	"no-deputy":      "the server itself makes a plain removal, and may die before the receipt",
+	"silent-doubt":   "a removal whose deputy was killed is taken for the job's",
+	"no-mark":        "whatever is found after a change was begun is taken for the job's",
+	"no-witness":     "an unlink leaves no witness, and is judged as if it did",
+	"early-unmark":   "the mark is taken off before the ledger has the id",
+	"silent-create":  "an empty file of the host's will do for one that the job has made with O_EXCL",
+	"silent-remove":  "it is no conflict that what the job has removed has gone",
+	"trust-look":     "a call of the server's that fails for what has come since its look is taken to be done",
+	"open-contested": "an open is treated as O_EXCL is",
 }
 
 var variant string
@@ -56,13 +57,14 @@ const (
 )
 
 type state struct {
-	call, step                uint8
-	assumed, exists, written  bool
-	found                     bool // by the server's look
-	jobWon, hostWon, hostDone bool
-	problem, moved            bool
-	marked, idKnown, note     bool
-	deserted, inDoubt         bool
+	call, step                     uint8
+	assumed, exists, written       bool
+	found                          bool // by the server's look
+	jobWon, hostWon, hostDone      bool
+	problem, moved                 bool
+	marked, idKnown                bool
+	calling, receipt, deputyKilled bool
+	deserted, inDoubt              bool
 }
 
 func next(x *search.Stepper[state]) {
@@ -96,6 +98,13 @@ func next(x *search.Stepper[state]) {
 		x.Try(search.Step{Format: "the server looks"}, func(t *state) { t.step, t.found = looked, t.exists })
 	case looked:
 		x.Try(search.Step{Format: "the server acts"}, (*state).act)
+		if s.call == remove && s.found {
+			x.Try(search.Step{Format: "the deputy is killed before its call"}, (*state).killDeputy)
+			x.Try(search.Step{Format: "the deputy is killed after its call"}, func(t *state) {
+				t.act()
+				t.killDeputy()
+			})
+		}
 	case acted:
 		x.Try(search.Step{Format: "the server records what it has made"}, func(t *state) {
 			if t.step = identified; variant != "early-unmark" {
@@ -109,9 +118,14 @@ func next(x *search.Stepper[state]) {
 	}
 }
 
+func (s *state) killDeputy() {
+	s.calling, s.receipt, s.deputyKilled = true, false, variant != "no-deputy"
+	s.die()
+}
+
 func (s *state) die() {
 	s.inDoubt, s.step = s.inDoubt || s.step != sent && s.found == s.removes(), sent
-	if mayBeMade := s.marked || s.idKnown || s.inDoubt && s.call == remove; mayBeMade || variant == "impatient" {
+	if mayBeMade := s.marked || s.idKnown || s.receipt || s.calling; mayBeMade || variant == "impatient" {
 		s.assume()
 	}
 }
@@ -132,10 +146,11 @@ func (s *state) act() {
 		}
 	case s.isFree():
 		s.exists, s.jobWon, s.marked = !s.removes(), s.call != open, s.call == exclusive || s.call == unlink && variant != "no-witness"
+		s.calling, s.receipt = false, s.call == remove
 	case !s.assumed: // the call fails, or opens what is there
-	case s.marked, s.idKnown, s.inDoubt && variant == "no-mark":
-	case s.inDoubt && s.call == remove && variant != "doubt-conflicts":
-		s.note = true
+	case s.marked, s.idKnown, s.receipt, s.inDoubt && variant == "no-mark":
+	case s.calling:
+		s.problem = variant != "silent-doubt"
 	case s.removes():
 		s.problem = variant != "silent-remove"
 	case s.call == exclusive || variant == "open-contested":
@@ -146,15 +161,15 @@ func (s *state) act() {
 func settle(s *state) (fault string) {
 	both := s.jobWon && s.hostWon
 	switch {
-	case both && !s.deserted && !(s.inDoubt && s.call == remove):
+	case both && !s.deserted && !s.deputyKilled:
 		return "both have won the name, though a server could have told"
-	case both && s.step == done && !s.problem && (!s.note || variant == "doubt-counts"):
+	case both && s.step == done && !s.problem:
 		return "both have won the name, and nobody is told"
 	case s.moved && s.call == open:
 		return "an open has taken the name from the host's file"
 	case s.marked && s.step == done:
 		return "a mark is left"
-	case s.problem && !both:
+	case s.problem && !both && !s.deputyKilled:
 		return "there is a conflict with nobody"
 	}
 	return ""

@@ -212,7 +212,15 @@ class Errands:
         for name in names: write(f"{top}/sub/{name}", "old")
         os.utime(f"{top}/sub", (LONG_AGO, LONG_AGO))
         id = self.history.begin("crowd")
-        async def job(name): return await sleep(random.random()) or await self._sh(self.anywhere(), ["--dir", top], f"ls -A . sub; printf {name} >sub/{name}")
+
+        async def job(name):
+            """One that is refused before it starts is tried again. `clients` judges whether its way to the chip was down."""
+            while True:
+                await sleep(random.random())
+                began = now()
+                client = await self.anywhere().client("exec", "--dir", top, "--", "sh", "-c", f"ls -A . sub; printf {name} >sub/{name}")
+                if (seen := await finish(client))["status"] != 125 or seen["out"] or texts(top).get(f"sub/{name}") != "old": return seen
+                self.history.note("client", who=name, status=125, killed=client.killed, said=seen["said"], command=client.command, machine=client.way, began=began, started=False)
         jobs = asyncio.gather(*map(job, names))
         await sleep(random.random()), write(f"{top}/sub/added", "added")
         added, seen = os.stat(f"{top}/sub").st_mtime, await jobs

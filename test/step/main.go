@@ -4,7 +4,7 @@
 //
 // If the command prints the events of `go test -json`, the report has the output of each test that failed, the reason for each
 // that was skipped, and the time of each that was slow. Any other command counts as one test.
-// Step appends a line to the file COUNTS: the numbers of tests that passed, failed and were skipped, and NAME.
+// Step appends a line to the file COUNTS: the numbers of tests that passed, failed and were skipped, NAME, and the first that failed.
 // Its status is 0 if it has done so, even if the command failed.
 package main
 
@@ -33,7 +33,7 @@ func main() {
 	r := summarize(exec.Command(command[0], command[1:]...).CombinedOutput())
 	fmt.Printf("== %s took %.0f s, and %.0f s of CPU, until %s\n%s",
 		name, time.Since(start).Seconds(), childrensCPU().Seconds(), time.Now().Format(time.TimeOnly), r.text.String())
-	_, err = fmt.Fprintln(counts, r.passed, r.failed, r.skipped, name)
+	_, err = fmt.Fprintln(counts, r.passed, r.failed, r.skipped, r.label(name))
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -27,6 +27,7 @@ type run struct {
 // A report counts tests and subtests alike.
 type report struct {
 	passed, failed, skipped int
+	failures                []string // the names of the tests that failed
 	text                    strings.Builder
 	running                 map[string]*run
 }
@@ -84,6 +85,14 @@ func (r *report) add(e event) {
 	}
 }
 
+// label names a step and its first failures, so that the last lines of a run say what to run again.
+func (r *report) label(step string) string {
+	if len(r.failures) == 0 {
+		return step
+	}
+	return step + ": " + strings.Join(r.failures[:min(len(r.failures), 5)], " ")
+}
+
 // isFraming reports whether a line only repeats what the events say.
 func isFraming(line string) bool {
 	prefixes := []string{"=== RUN", "=== PAUSE", "=== CONT", "=== NAME", "--- PASS:", "--- FAIL:", "--- SKIP:"}
@@ -107,6 +116,7 @@ func (r *report) end(name string, ended *run, e event) {
 		r.passed++
 	case "fail":
 		r.failed++
+		r.failures = append(r.failures, e.Test)
 	case "skip":
 		r.skipped++
 		fmt.Fprintf(&r.text, "SKIP %s: %s\n", name, strings.TrimSpace(ended.output.String()))

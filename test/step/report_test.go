@@ -43,3 +43,13 @@ func TestSummarize(t *testing.T) {
 		}
 	}
 }
+
+func TestALabelNamesWhatFailed(t *testing.T) {
+	const passed = `{"Action":"pass","Package":"p","Test":"A"}` + "\n"
+	const failed = `{"Action":"fail","Package":"p","Test":"B"}` + "\n"
+	for output, want := range map[string]string{passed: "step", passed + failed: "step: B"} {
+		if got := summarize([]byte(output), nil).label("step"); got != want {
+			t.Errorf("the label is %q, want %q", got, want)
+		}
+	}
+}

@@ -10,6 +10,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -135,10 +136,16 @@ static void call(char **word, long *n) {
 	CALL("remove") gave(unlink(word[1]));
 	CALL("rename") gave(renameat2(AT_FDCWD, word[1], AT_FDCWD, word[2], n[3]));
 	CALL("link") gave(link(word[1], word[2]));
+	CALL("flink") sprintf(buffer, "/proc/self/fd/%d", *fd), gave(linkat(AT_FDCWD, buffer, AT_FDCWD, word[2], AT_SYMLINK_FOLLOW));
 	CALL("symlink") gave(symlink(word[1], word[2]));
 	CALL("chmod") gave(chmod(word[1], n[2]));
 	CALL("utimens") gave(utimensat(AT_FDCWD, word[1], n[2] ? TIMES(n[2]) : NULL, AT_SYMLINK_NOFOLLOW));
 	CALL("chdir") gave(chdir(word[1]));
+	CALL("fchdir") gave(fchdir(*fd));
+	CALL("watch") gave(inotify_add_watch(inotify_init(), word[1], IN_ALL_EVENTS));
+	CALL("setxattr") gave(setxattr(word[1], word[2], filled(n[3], 1), 1, 0));
+	CALL("getxattr") { if (gave(getxattr(word[1], word[2], buffer, 1))) show_bytes(1); }
+	CALL("removexattr") gave(removexattr(word[1], word[2]));
 	CALL("sleep") gave(usleep(n[1] * 1000));
 	CALL("tree") show_tree(word[1], n[2]);
 	else exit(2);
@@ -149,6 +156,7 @@ int main(void) {
 	setvbuf(stdout, answer, _IOFBF, sizeof answer);
 	signal(SIGBUS, on_bus_error);
 	memset(fds, -1, sizeof fds);
+	fds[SLOTS - 1] = open(".", O_PATH); // so that it can come back
 	umask(022);
 	while (fgets(line, sizeof line, stdin)) {
 		for (char *calls = line, *text; (text = strsep(&calls, ";\n")) && *text; putchar(';')) {

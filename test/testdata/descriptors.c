@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -60,6 +61,19 @@ int main(int argc, char **argv) {
             for (int i = 0; i < 100; i++) lseek(3, 0, SEEK_END), dprintf(3, "line\n");
         else if (IS("skips"))
             for (int i = 0; i < 100; i++) lseek(3, 10, SEEK_CUR);
+        else if (IS("poll")) {
+            struct pollfd asked = {3, POLLIN};
+            tell(poll(&asked, 1, atoi(*next++)) < 0 ? -1 : asked.revents);
+        } else if (IS("tokens"))
+            for (int i = 0; i < 30; i++) {
+                if (read(3, buffer, 1) != 1 || mkdir("held", 0777) || rmdir("held") || write(3, buffer, 1) != 1) tell(-1);
+            }
+        else if (IS("fault")) tell(read(3, mmap(NULL, 9, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 4));
+        else if (IS("four")) tell(write(4, "4", 1));
+        else if (IS("drained"))
+            for (puts(""); poll(&(struct pollfd){3, POLLIN}, 1, 0);) usleep(1000);
+        else if (IS("nonblock")) tell(fcntl(3, F_SETFL, O_NONBLOCK));
+        else if (IS("alarm")) sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, NULL), ualarm(50000, 50000);
         else if (IS("follow")) tell(follow());
         else if (IS("timer")) sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick, .sa_flags = SA_RESTART}, NULL), ualarm(5000, 5000);
         else if (IS("harried")) tell(harried());
@@ -70,6 +84,7 @@ int main(int argc, char **argv) {
         } else if (IS("overwrite")) tell(write(open(*next++, O_WRONLY), "O", 1));
         else if (IS("date")) tell(utimensat(AT_FDCWD, *next++, (struct timespec[2]){{1}, {1}}, 0));
         else if (IS("patch")) tell(pwrite(open(*next++, O_WRONLY), "P", 1, 1));
+        else if (IS("cut")) tell(truncate(*next++, 1));
         else if (IS("stdout")) dup2(1, 3);
         else if (IS("stdin")) dup2(0, 3);
         else if (IS("long")) tell(write(3, memset(buffer, 'x', sizeof buffer), sizeof buffer));

@@ -56,12 +56,17 @@ int main(int argc, char **argv) {
         else if (IS("system")) printf("%d\n", system(*next++));
         else if (IS("raise")) raise(atoi(*next++));
         else if (IS("signal")) show_signal(atoi(*next++));
-        else if (IS("exit")) exit(atoi(*next++));
+        else if (IS("groups"))
+            for (gid_t all[99], i = 0, n = getgroups(99, all); i < n; i++) printf("group %d\n", all[i]);
+        else if (IS("sigwait")) {
+            sigset_t mask;
+            sigprocmask(SIG_BLOCK, NULL, &mask), puts("waiting"), printf("%d\n", sigwaitinfo(&mask, NULL));
+        } else if (IS("exit")) exit(atoi(*next++));
         else if (IS("wait")) puts("waiting"), getchar();
         else if (IS("list"))
             for (int i = 0, n = tell(scandir(*next++, &entries, NULL, alphasort)); i < n; i++) puts(entries[i]->d_name);
         else if (IS("spin"))
-            for (puts("spinning");;) {}
+            for (volatile unsigned i = puts("spinning");; i++) {}
         else return 99;
     }
 }

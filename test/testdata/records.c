@@ -59,6 +59,16 @@ static void zeros(void) {
     fill(fd, 300);
 }
 
+// More zeros than memory, which are stored through mappings of what was reserved.
+static void mapped_zeros(void) {
+    on_cpu(0);
+    int fd = create("/tmp/zeros");
+    for (long at = 0; at < 300 * MIB; at += 20 * MIB) {
+        OK(fallocate(fd, 0, at, 20 * MIB));
+        OK(munmap(memset(OK(mmap(NULL, 20 * MIB, PROT_READ | PROT_WRITE, MAP_SHARED, fd, at)), 0, 20 * MIB), 20 * MIB));
+    }
+}
+
 // In a volume of 10 MiB, at the working folder.
 static void quota(void) {
     int first = create("1"), second = create("2"), third = create("3");
@@ -97,7 +107,8 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "nothing")) return 0;
     if (!strcmp(argv[1], "brief") && argc == 4) brief(atol(argv[2]), atoi(argv[3]));
     struct { const char *name; void (*run)(void); } cases[] = {
-        {"program", program}, {"listings", listings}, {"holes", holes}, {"zeros", zeros}, {"quota", quota}, {"spawns", spawns}};
+        {"program", program}, {"listings", listings}, {"holes", holes}, {"zeros", zeros}, {"quota", quota}, {"spawns", spawns},
+        {"mapped-zeros", mapped_zeros}};
     for (int i = 0; i < COUNT(cases); i++)
         if (!strcmp(argv[1], cases[i].name)) return cases[i].run(), 0;
     FAIL("no case is named %s", argv[1]);

@@ -12,10 +12,11 @@ a, b = Stub(name="a"), Stub(name="b")
 KEEPER = 2
 
 
-def stranded(runner, on):
+def stranded(runner, on, earlier=()):
     """Host b is cut off, with the instance of kernel 1 and a keeper. The majority says that `runner` has that kernel, and is `on` that host."""
+    earlier = iter(earlier)  # the runners of its first answers
     instances = [{"id": id, "host": on if id == runner else host} for id, host in enumerate("abba")]
-    async def status(_): return {"kernels": [{"instance": 0}, {"instance": runner}], "instances": instances[:KEEPER], "all": instances}
+    async def status(_): return {"kernels": [{"instance": 0}, {"instance": next(earlier, runner)}], "instances": instances[:KEEPER], "all": instances}
     f = faults.Faults(Stub(history=History(os.devnull), hosts=[a, b], machines=[a, b], kernels=2, status=status), Stub(tickers=[0, 1]))
     f.id, f.began_cut, f.cuts = 0, 0, []
     asyncio.run(f._behind([1, KEEPER], [b]))
@@ -31,3 +32,4 @@ for what, runner, on, want in [
     ("so has the keeper that runs it", KEEPER, "a", []),
 ]:
     if (got := stranded(runner, on)) != want: sys.exit(f"{what}: {got} are taken to be behind the cut, and not {want}")
+if stranded(KEEPER + 1, "a", earlier=[1, 1]): sys.exit("a kernel that was taken over late is taken to be behind the cut")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"rookery/internal/control/chip"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/archive"
@@ -21,9 +20,13 @@ var liveOps = []foldermsg.Op{
 	archive.Change_PUNCH: foldermsg.Punch, archive.Change_SET_ATTRIBUTES: foldermsg.SetAttributes,
 }
 
-// readBacklog gives a sink the changes that a chip keeps for a live folder, if there are any.
-func readBacklog(ctx context.Context, c *chip.Chip, m message.Mount, sink archive.Sink) error {
-	l, err := dial(ctx, c, m.Live.Account.Gateway(c.Kernels()))
+// ReadBacklog implements Source.
+func (s *thisRelease) ReadBacklog(ctx context.Context, m message.Mount, sink archive.Sink) error {
+	listed, isBehind := s.behind[m.Live]
+	if !isBehind {
+		return nil
+	}
+	l, err := dial(ctx, s.chip, m.Live.Account.Gateway(s.chip.Kernels()))
 	if err != nil {
 		return err
 	}
@@ -32,12 +35,18 @@ func readBacklog(ctx context.Context, c *chip.Chip, m message.Mount, sink archiv
 	written := inPlace{map[foldermsg.Handle]bool{}}
 	for first := true; ; first = false {
 		part, err := expect[foldermsg.Backlog](ctx, l)
+		if err != nil || part.Synced >= listed.Last {
+			return err
+		}
 		if first && len(part.Changes) > 0 {
 			err = sink.Put(&archive.Folder{GuestPath: []byte(m.Guest), HostPath: []byte(m.Dir), Journal: &archive.Journal{
-				Id: part.Journal, Done: part.Synced, MaybeDone: part.Sent, Top: archivedID(m.Live.Top),
+				Id: part.Journal, Term: part.Term, Done: part.Synced, MaybeDone: part.Sent, Top: archivedID(m.Live.Top),
 			}})
 		}
 		for i := 0; i < len(part.Changes) && err == nil; i++ {
+			if part.Changes[i].Number > listed.Last && !listed.Served {
+				s.changed[listed.Path] = true
+			}
 			written.note(part.Changes[i])
 			err = sink.Put(archivedChange(part.Changes[i]))
 		}
@@ -81,12 +90,12 @@ func archivedTarget(t foldermsg.Target) *archive.Target {
 	if t.Content != (image.Hash{}) {
 		seen.Sha256 = t.Content[:]
 	}
-	return &archive.Target{Path: []byte(t.Path), Handle: uint64(t.Handle), Seen: seen, Follows: t.Follows}
+	return &archive.Target{Path: []byte(t.Path), Handle: uint64(t.Handle), Seen: seen, Follows: t.Follows, Held: t.Held}
 }
 
 func liveTarget(t *archive.Target) foldermsg.Target {
 	seen := t.GetSeen()
-	live := foldermsg.Target{Path: string(t.GetPath()), Handle: foldermsg.Handle(t.GetHandle()), Follows: t.GetFollows()}
+	live := foldermsg.Target{Path: string(t.GetPath()), Handle: foldermsg.Handle(t.GetHandle()), Follows: t.GetFollows(), Held: t.GetHeld()}
 	live.Seen.ID = liveID(seen.GetId())
 	live.Seen.Version = foldermsg.Version{Size: seen.GetSize(), Mtime: seen.GetMtime(), Ctime: seen.GetCtime()}
 	copy(live.Content[:], seen.GetSha256())

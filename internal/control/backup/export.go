@@ -7,6 +7,7 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -43,12 +44,18 @@ type Source interface {
 	UnusedJobID(ctx context.Context, kernel int) (message.JobID, error)
 	// ReadView gives a sink the view and the own files of a finished job, if it has any. The archive has the files of some volumes.
 	ReadView(ctx context.Context, id message.JobID, volumes []string, sink archive.Sink) (Flaws, error)
+	// StampView returns the Stamps that ReadView would.
+	StampView(ctx context.Context, id message.JobID) (Stamps, error)
 	// ReadJob gives a sink the output and the folders of a finished job, and leaves the job on the chip.
 	ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error)
-	// Backlogs lists the live folders that lack some of the chip's changes.
+	// Backlogs lists the live folders that lack some of the chip's changes. ReadJob gives those of no other folder.
 	Backlogs(ctx context.Context) ([]foldermsg.Behind, error)
 	// HasCarried reports whether ReadJob has given a folder's changes with some job.
 	HasCarried(foldermsg.Folder) bool
+	// ReadBacklog gives a sink the changes of a folder that Backlogs has listed, unless its host has had those by now.
+	ReadBacklog(ctx context.Context, m message.Mount, sink archive.Sink) error
+	// ChangedFolders returns the paths of those of them that were out of reach, and had more changes when they were read.
+	ChangedFolders() []string
 }
 
 // An Exporter writes the archive of a chip.
@@ -61,6 +68,8 @@ type Exporter struct {
 	Final bool
 	// Say is told what the user should know.
 	Say func(string)
+	// Incomplete is set by an Export that has left out some of a job's own files.
+	Incomplete bool
 
 	ended []message.JobID
 	// found has the jobs that the chip had when it was first asked.
@@ -69,65 +78,69 @@ type Exporter struct {
 
 const pollEvery = 100 * time.Millisecond
 
-// Export waits until no job runs, and writes the archive. It returns the files that changed while they were read.
+// ErrIncomplete is the error of an export, an import or an upgrade that has done all else. The user has been told which jobs those are.
+var ErrIncomplete = errors.New("some jobs' own files are left out, and all else has been carried")
+
+// IncompleteStatus is the exit status of such a command. The upgrades of later releases rely on it.
+const IncompleteStatus = 3
+
+// Export waits until no job runs, and writes the archive. It returns the files that changed meanwhile (moment.go).
 func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, _ error) {
-	jobs, err := e.AwaitJobs(ctx)
-	if err == nil && e.Final {
-		err = e.endProcesses(ctx, jobs)
-	}
-	if err != nil {
-		return nil, err
-	}
-	behind, err := e.Source.Backlogs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	volumes, err := e.Source.Volumes(ctx)
-	if err != nil {
-		return nil, err
-	}
-	w := &lateWriter{to: to}
+	e.Incomplete = false
 	for {
-		if w.header, err = describeChip(ctx, e.Source, volumes); err != nil {
+		jobs, err := e.AwaitJobs(ctx)
+		if err == nil && e.Final {
+			err = e.endProcesses(ctx, jobs)
+		}
+		if err != nil {
 			return nil, err
 		}
-		if w.header.LastJobId += uint64(len(behind)); len(jobs) > 0 {
-			w.header.RequiredFeatures = append(w.header.RequiredFeatures, archive.FeatureViews)
-		}
-		if changed, err = e.ReadFiles(ctx, jobs, usedNames(volumes), w); err == nil {
-			break
-		}
-		// A volume may be removed until the proxy has it. Then that does not start, and nothing has been written.
-		now, unlisted := e.Source.Volumes(ctx)
-		if w.Writer != nil || unlisted != nil || slices.Equal(usedNames(now), usedNames(volumes)) {
+		volumes, err := e.Source.Volumes(ctx)
+		if err != nil {
 			return nil, err
 		}
-		volumes = now
-	}
-	ofJobs, err := e.readJobs(ctx, jobs, usedNames(volumes), w)
-	if err != nil {
-		return nil, err
-	}
-	if err := e.readUnowned(ctx, behind, w.header.LastJobId-uint64(len(behind)), w); err != nil {
-		return nil, err
-	}
-	return append(changed, ofJobs...), w.Close()
-}
-
-// A lateWriter begins an archive with its first record.
-type lateWriter struct {
-	*archive.Writer
-	to     io.Writer
-	header *archive.Header
-}
-
-func (w *lateWriter) Put(record proto.Message) (err error) {
-	if w.Writer == nil {
-		if w.Writer, err = archive.NewWriter(w.to, w.header); err != nil {
-			return err
+		var m moment
+		var header *archive.Header
+		var w *archive.Writer
+		changed, err := e.readFiles(ctx, jobs, usedNames(volumes), func() (_ archive.Sink, err error) {
+			if m, err = e.takeMoment(ctx, jobs, usedNames(volumes)); err == nil {
+				header, err = m.header(ctx, e.Source)
+			}
+			if err == nil {
+				w, err = archive.NewWriter(to, header)
+			}
+			return w, err
+		})
+		if err != nil && header == nil { // nothing has been written. The proxy does not start if one of its volumes has been removed
+			now, unlisted := e.Source.Volumes(ctx)
+			if errors.Is(err, errOtherVolumes) || e.isAnyCollected(ctx, m.jobs) || unlisted == nil && !slices.Equal(usedNames(now), usedNames(volumes)) {
+				continue
+			}
 		}
+		if err != nil {
+			return nil, err
+		}
+		ofJobs, err := e.readJobs(ctx, m.jobs, m.stamps, usedNames(volumes), w)
+		if err != nil && e.isAnyCollected(ctx, m.jobs) {
+			return nil, fmt.Errorf("%w; %w", err, errCollected)
+		} else if err != nil {
+			return nil, err
+		}
+		if err := e.readUnowned(ctx, m.behind, header.LastJobId-uint64(len(m.behind)), w); err != nil {
+			return nil, err
+		}
+		return slices.Concat(changed, ofJobs, e.Source.ChangedFolders()), w.Close()
 	}
-	return w.Writer.Put(record)
+}
+
+var errCollected = errors.New("a job has been collected meanwhile, and only an export to a file can begin anew")
+
+// isAnyCollected reports whether a client has taken any of some jobs since they were listed.
+func (e *Exporter) isAnyCollected(ctx context.Context, listed []message.Job) bool {
+	now, err := e.Source.Jobs(ctx)
+	return err == nil && slices.ContainsFunc(listed, func(was message.Job) bool {
+		return !slices.ContainsFunc(now, func(j message.Job) bool { return j.ID == was.ID && (was.Attached || !j.Attached) })
+	})
 }
 
 // usedNames lists the volumes that have files. Any other is left for its first job to own.
@@ -142,9 +155,17 @@ func usedNames(volumes []message.Volume) (names []string) {
 
 // ReadFiles gives a sink the chip's files with those of some volumes, and returns those that changed meanwhile. The chip has some jobs.
 func (e *Exporter) ReadFiles(ctx context.Context, jobs []message.Job, volumes []string, sink archive.Sink) (changed []string, _ error) {
-	sink = countingSink{sink, progress.Count("fetched", 0)}
+	return e.readFiles(ctx, jobs, volumes, func() (archive.Sink, error) { return sink, nil })
+}
+
+// readFiles is ReadFiles, with begin as for chipfiles.Proxy.Read.
+func (e *Exporter) readFiles(ctx context.Context, jobs []message.Job, volumes []string, begin func() (archive.Sink, error)) (changed []string, _ error) {
+	counted := func() (archive.Sink, error) {
+		sink, err := begin()
+		return countingSink{sink, progress.Count("fetched", 0)}, err
+	}
 	err := withProxy(ctx, e.Source, jobs, volumes, func(p *chipfiles.Proxy) (err error) {
-		changed, err = p.Read(sink, func(number int, use func(*chipfiles.Proxy) error) error {
+		changed, err = p.Read(counted, func(number int, use func(*chipfiles.Proxy) error) error {
 			return withNthProxy(ctx, e.Source, jobs, volumes, number, use)
 		})
 		return err
@@ -152,8 +173,8 @@ func (e *Exporter) ReadFiles(ctx context.Context, jobs []message.Job, volumes []
 	return changed, err
 }
 
-// readJobs returns those of their own files that changed meanwhile, as `cp` would name them.
-func (e *Exporter) readJobs(ctx context.Context, jobs []message.Job, volumes []string, sink archive.Sink) (changed []string, _ error) {
+// readJobs returns those of their own files that have changed since each had some stamps, as `cp` would name them.
+func (e *Exporter) readJobs(ctx context.Context, jobs []message.Job, stamps []Stamps, volumes []string, sink archive.Sink) (changed []string, _ error) {
 	for i, j := range jobs {
 		progress.Say("job %d of %d", i+1, len(jobs))
 		flaws, err := e.readJob(ctx, j, volumes, sink)
@@ -163,7 +184,8 @@ func (e *Exporter) readJobs(ctx context.Context, jobs []message.Job, volumes []s
 		for _, note := range flaws.Notes {
 			e.Say(fmt.Sprintf("job %d: %s", j.ID, note))
 		}
-		for _, file := range flaws.Changed {
+		e.Incomplete = e.Incomplete || flaws.LeftOut
+		for _, file := range flaws.changedSince(stamps[i]) {
 			changed = append(changed, fmt.Sprintf("%d:%s", j.ID, file))
 		}
 	}
@@ -206,6 +228,10 @@ func (e *Exporter) readJob(ctx context.Context, j message.Job, volumes []string,
 
 // AwaitJobs returns the chip's jobs once all have finished, and no client is collecting any.
 func (e *Exporter) AwaitJobs(ctx context.Context) ([]message.Job, error) {
+	return e.awaitJobsBut(ctx, func(message.Job) bool { return false })
+}
+
+func (e *Exporter) awaitJobsBut(ctx context.Context, passedOver func(message.Job) bool) ([]message.Job, error) {
 	said := ""
 	for {
 		jobs, err := e.Source.Jobs(ctx)
@@ -218,6 +244,7 @@ func (e *Exporter) AwaitJobs(ctx context.Context) ([]message.Job, error) {
 				e.found[j.ID] = true
 			}
 		}
+		jobs = slices.DeleteFunc(jobs, passedOver)
 		var awaited []string
 		for _, j := range jobs {
 			switch {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -11,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"rookery/internal/control/chip"
@@ -25,15 +25,13 @@ import (
 // ChangedSuffix is added to the name of an archive that has half-changed files, in place of replacing an earlier one with that.
 const ChangedSuffix = ".changed"
 
-var errKeptApart = errors.New("the archive has been given another name")
-
 // ExportFile is Export to a path, and returns the one that it has written. A regular file is replaced only by a whole archive that
 // is on the disk, and in which no file has changed.
 func (e *Exporter) ExportFile(ctx context.Context, path string) (written string, changed []string, err error) {
 	info, err := os.Stat(path)
 	replaces := err == nil && info.Size() > 0
-	if err == nil && !info.Mode().IsRegular() { // such as /dev/stdout
-		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err == nil && (!info.Mode().IsRegular() || namesDescriptor(path)) {
+		f, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
 		if err != nil {
 			return path, nil, err
 		}
@@ -42,22 +40,55 @@ func (e *Exporter) ExportFile(ctx context.Context, path string) (written string,
 	}
 	if real, err := filepath.EvalSymlinks(path); err == nil {
 		path = real
+	} else if _, err := os.Readlink(path); err == nil { // a link is never replaced, even if its target has yet to be made
+		if real, _, err = hostfile.Resolve(path); err != nil {
+			return path, nil, err
+		}
+		path = real
 	}
 	const tries = 3
-	for range tries {
-		err = hostfile.WriteWith(path, 0o600, func(f *os.File) (err error) {
-			if changed, err = e.ExportTo(ctx, f); err != nil || len(changed) == 0 || !replaces {
-				return err
-			}
-			return cmp.Or(os.Rename(f.Name(), path+ChangedSuffix), errKeptApart)
-		})
-		if errors.Is(err, errKeptApart) {
-			return path + ChangedSuffix, changed, hostfile.SyncDir(filepath.Dir(path))
-		} else if !chipfiles.IsDisturbed(err) && !errors.As(err, new(Refusal)) {
-			return path, changed, err
+	for failed := 0; failed < tries; {
+		switch written, changed, err = e.exportByDraft(ctx, path, replaces); {
+		case errors.Is(err, errCollected): // which is waited out, as running jobs are
+			e.Say("beginning anew, since a job has been collected meanwhile")
+		case chipfiles.IsDisturbed(err) || errors.As(err, new(Refusal)):
+			failed++
+		default:
+			return written, changed, err
 		}
 	}
 	return path, nil, fmt.Errorf("%w; something on the chip kept changing it through %d tries", err, tries)
+}
+
+// namesDescriptor reports whether a path stands for an open file, as /dev/stdout does. Its holder would not see one that took its name.
+func namesDescriptor(path string) bool {
+	_, way, _ := hostfile.Resolve(path) // which fails for a file with no name
+	for _, step := range way {
+		if strings.HasPrefix(step, "/proc/") && filepath.Base(filepath.Dir(step)) == "fd" {
+			info, err := os.Stat(step)
+			return err == nil && !info.IsDir()
+		}
+	}
+	return false
+}
+
+func (e *Exporter) exportByDraft(ctx context.Context, path string, replaces bool) (written string, changed []string, _ error) {
+	draft, err := newDraft(path)
+	if err != nil {
+		return path, nil, err
+	}
+	defer draft.Close() // ExportTo syncs it
+	if changed, err = e.ExportTo(ctx, draft); len(changed) > 0 && replaces {
+		path += ChangedSuffix
+	}
+	if err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		os.Remove(draft.Name())
+		return path, nil, err
+	}
+	return path, changed, hostfile.SyncDir(filepath.Dir(path))
 }
 
 // ExportTo is Export to an open file. If that is on a disk, it returns when the archive is.

@@ -30,6 +30,9 @@ func (f *File) ImportInto(ctx context.Context, c *chip.Chip) error {
 	return err
 }
 
+// Incomplete reports whether ImportInto has left out the own files of some job.
+func (f *File) Incomplete() bool { return len(f.withoutFiles) > 0 }
+
 func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 	r, err := f.reader()
 	if err != nil {
@@ -45,7 +48,7 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 	if err != nil {
 		return err
 	}
-	e, got := Exporter{Source: ThisRelease(c), Say: f.Say}, new(archive.Inventory)
+	e, got := Exporter{Source: ThisRelease(c), Say: func(string) {}}, new(archive.Inventory) // the check tells of any loss
 	if _, err := e.ReadFiles(ctx, nil, used, got); err != nil {
 		return fmt.Errorf("checking the new chip: %w", err)
 	}
@@ -66,7 +69,8 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 	}
 	jobs, err := e.Source.Jobs(ctx)
 	if err == nil {
-		_, err = e.readJobs(ctx, slices.DeleteFunc(jobs, func(j message.Job) bool { return !IsImported(c, j.ID) }), used, got)
+		jobs = slices.DeleteFunc(jobs, func(j message.Job) bool { return !IsImported(c, j.ID) })
+		_, err = e.readJobs(ctx, jobs, make([]Stamps, len(jobs)), used, got)
 	}
 	if err == nil {
 		err = f.inventory.Check(got, f.withoutFiles...)
@@ -101,7 +105,9 @@ func (f *File) importSettings(ctx context.Context, c *chip.Chip) error {
 	for _, u := range f.header.Users {
 		user := message.User{Name: u.Name}
 		copy(user.PublicKey[:], u.PublicKey)
-		if c.WasRevoked(user.PublicKey) {
+		if isRevoked, err := c.WasRevoked(user.PublicKey); err != nil {
+			return err
+		} else if isRevoked {
 			f.Say(fmt.Sprintf("the user %s is left out, since that key has been revoked", user.Name))
 		} else if err := client.AddUser(ctx, c, user); err != nil {
 			return err

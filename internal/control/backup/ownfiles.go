@@ -24,9 +24,8 @@ import (
 // What `cp` could get from a job before an export, it can get afterwards. So an archive has the job's view, and the files that only
 // it had. On the new chip a job with the same image and volumes makes those again, and leaves them to the imported one.
 // The host's folders are no part of that: `attach` brings those up to date.
-
 //
-// Invariant: no job's own files fail an export or an import. Those that cannot be carried are named, and all else goes on.
+// Invariant: no job's own files stop an export or an import. Those that cannot be carried are named, and the command ends with ErrIncomplete.
 
 // Flaws are what is amiss with the own files that a sink has been given.
 type Flaws struct {
@@ -34,11 +33,35 @@ type Flaws struct {
 	Changed []string
 	// Notes tell of those that are left out, or are in another place.
 	Notes []string
+	// LeftOut says that some are.
+	LeftOut bool
+	// Stamps are from after the reading.
+	Stamps Stamps
+}
+
+// StampView implements Source.
+func (s *thisRelease) StampView(ctx context.Context, id message.JobID) (Stamps, error) {
+	l, view, err := askView(ctx, s.chip, message.ReadView{Job: id, Wants: message.WantsStamps})
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	stamps := Stamps{}
+	for done := view.Absent; !done && err == nil; {
+		var m any
+		switch m, err = l.receive(ctx); m := m.(type) {
+		case message.Stamp:
+			stamps[m.Guest] = m.Sum
+		case message.Done:
+			done = true
+		}
+	}
+	return stamps, err
 }
 
 // ReadView implements Source.
 func (s *thisRelease) ReadView(ctx context.Context, id message.JobID, volumes []string, sink archive.Sink) (flaws Flaws, _ error) {
-	l, view, err := askView(ctx, s.chip, message.ReadView{Job: id, Files: true})
+	l, view, err := askView(ctx, s.chip, message.ReadView{Job: id, Wants: message.WantsFiles})
 	if err != nil {
 		return flaws, err
 	}
@@ -46,6 +69,7 @@ func (s *thisRelease) ReadView(ctx context.Context, id message.JobID, volumes []
 	if view.Absent {
 		return flaws, nil
 	}
+	flaws.Stamps = Stamps{}
 	own, err := BeginView(sink, view, volumes)
 	r, top := JobRecorder{Sink: own, disk: s.chip.Files().Disk()}, ""
 	for err == nil {
@@ -61,8 +85,10 @@ func (s *thisRelease) ReadView(ctx context.Context, id message.JobID, volumes []
 			err = r.Data(m.Offset, m.Bytes)
 		case message.Unsteady: // as is any that was Withdrawn
 			flaws.Changed = append(flaws.Changed, path.Join(top, m.Path))
+		case message.Stamp:
+			flaws.Stamps[m.Guest] = m.Sum
 		case message.Done:
-			if flaws.Notes = own.Notes; m.Partial {
+			if flaws.Notes, flaws.LeftOut = own.Notes, m.Partial; m.Partial {
 				flaws.Notes = append(flaws.Notes, "the files whose paths are too long for an archive are left out")
 			}
 			if m.Failure != "" {

@@ -107,5 +107,5 @@ func (c *collector) openFolder(completes bool) (*folderWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &folderWriter{replay: r, completes: completes, key: name, handles: map[string]foldermsg.Handle{}}, nil
+	return &folderWriter{replay: r, completes: completes, key: name.Name, handles: map[string]foldermsg.Handle{}}, nil
 }

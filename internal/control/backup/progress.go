@@ -46,19 +46,24 @@ func liveProgress(a *archive.Progress) replayProgress {
 }
 
 // ReplayName tells one sequence of changes from all others: that of a job's n-th Folder, from 1, or of the Wholes that follow.
-func ReplayName(job uint64, n int, f *archive.Folder, wholes bool) string {
-	name := fmt.Sprint("journal ", f.Journal.GetId())
+func ReplayName(job uint64, n int, f *archive.Folder, wholes bool) message.ProgressKey {
+	key := message.ProgressKey{Name: fmt.Sprint("journal ", f.Journal.GetId())}
 	if f.Journal == nil {
-		name = fmt.Sprint("job ", job, " folder ", n)
+		key = message.ProgressKey{Name: fmt.Sprint("job ", job, " folder ", n), Job: message.JobID(job)}
 	}
 	if wholes {
-		return "whole files of " + name
+		key.Name = "whole files of " + key.Name
 	}
-	return name
+	return key
 }
 
 // ProgressHome is the kernel that keeps the progress of a replay.
-func ProgressHome(name string, kernels int) int { return int(xxh3.HashString(name) % uint64(kernels)) }
+func ProgressHome(key message.ProgressKey, kernels int) int {
+	if key.Job != 0 {
+		return key.Job.Anchor(kernels)
+	}
+	return int(xxh3.HashString(key.Name) % uint64(kernels))
+}
 
 // DecodeProgress returns nil for an empty record.
 func DecodeProgress(kept message.Progress) (*archive.Progress, error) {
@@ -101,7 +106,7 @@ type ProgressSink struct {
 	archive.Sink
 	Job uint64
 	// Find returns nil if there is nothing newer.
-	Find func(name string, f *archive.Folder) (*archive.Progress, error)
+	Find func(name message.ProgressKey, f *archive.Folder) (*archive.Progress, error)
 
 	folders int
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -49,13 +50,14 @@ var errReplayed = errors.New("all changes have been made")
 
 // beginReplay starts a server for an open folder. It waits for any other replay with this name, and goes on from where the last
 // has got: on this chip, or else as carried says, which may be nil.
-func beginReplay(ctx context.Context, c *chip.Chip, limits folder.Limits, top *os.File, journal *archive.Journal, name string, carried *archive.Progress) (*replay, error) {
+func beginReplay(ctx context.Context, c *chip.Chip, limits folder.Limits, top *os.File, journal *archive.Journal, name message.ProgressKey, carried *archive.Progress) (*replay, error) {
 	record, kept, err := askProgress(ctx, c, message.GetProgress{Key: name})
 	if err != nil {
 		return nil, err
 	}
 	r := &replay{toServer: make(chan any, 16), synced: make(chan struct{}, 1), record: record, last: journal.Done}
-	r.unanswered, r.progress = map[uint64][2]foldermsg.Target{}, liveProgress(cmp.Or(kept, carried, &archive.Progress{Ledger: rand.Uint64()}))
+	first := &archive.Progress{Ledger: rand.Uint64(), Term: 1} // the old chip's server counts, so this one searches for the files that it held
+	r.unanswered, r.progress = map[uint64][2]foldermsg.Target{}, liveProgress(cmp.Or(kept, carried, first))
 	r.serving, r.stop = context.WithCancelCause(ctx)
 	r.progress.Term++
 	r.progress.Synced, r.progress.Sent = max(r.progress.Synced, journal.Done), max(r.progress.Sent, journal.MaybeDone, journal.Done)
@@ -65,9 +67,18 @@ func beginReplay(ctx context.Context, c *chip.Chip, limits folder.Limits, top *o
 	}
 	p := r.progress
 	r.inDoubt = p.Sent
-	r.toServer <- foldermsg.Serving{Journal: p.Journal, Term: p.Term, Synced: p.Synced, Sent: p.Sent, Date: time.Now().UnixNano()}
+	serving := foldermsg.Serving{Journal: p.Journal, Term: p.Term, Synced: p.Synced, Sent: p.Sent, Date: time.Now().UnixNano()}
+	r.toServer <- serving
 
 	config, dialled := c.FolderConfig(false), false
+	from := folder.Forebear{Journal: journal.Id, LastTerm: journal.Term, MadeIn: liveID(journal.Top)}
+	if kept != nil || carried != nil { // an earlier replay has come after all of that journal's servers
+		from.LastTerm = math.MaxUint64
+	}
+	if err := config.InheritLedger(serving, from, top); err != nil {
+		r.close()
+		return nil, err
+	}
 	config.Now, config.Ended = time.Now, func(_ foldermsg.Folder, err error) { r.stop(err) }
 	config.Dial = func(context.Context, foldermsg.Account) (folder.Link, error) {
 		if dialled {

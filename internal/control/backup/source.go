@@ -19,11 +19,16 @@ import (
 )
 
 // ThisRelease is the Source for a chip of this program's own version.
-func ThisRelease(c *chip.Chip) Source { return &thisRelease{c, map[foldermsg.Folder]bool{}} }
+func ThisRelease(c *chip.Chip) Source {
+	return &thisRelease{chip: c, carried: map[foldermsg.Folder]bool{}}
+}
 
 type thisRelease struct {
 	chip    *chip.Chip
 	carried map[foldermsg.Folder]bool
+	// behind is what Backlogs has last listed, and changed has the paths of ChangedFolders.
+	behind  map[foldermsg.Folder]foldermsg.Behind
+	changed map[string]bool
 }
 
 func (s *thisRelease) Chip() *chip.Chip { return s.chip }
@@ -85,7 +90,7 @@ func (s *thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archiv
 	}
 	defer l.Close()
 	if IsImported(s.chip, id) {
-		return readImported(readRecords(ctx, l, message.ReadRecords{Job: id, Peek: true}), &ProgressSink{Sink: sink, Job: uint64(id), Find: func(name string, _ *archive.Folder) (*archive.Progress, error) {
+		return readImported(readRecords(ctx, l, message.ReadRecords{Job: id, Peek: true}), &ProgressSink{Sink: sink, Job: uint64(id), Find: func(name message.ProgressKey, _ *archive.Folder) (*archive.Progress, error) {
 			record, progress, err := askProgress(ctx, s.chip, message.GetProgress{Key: name, Peek: true})
 			if err == nil {
 				record.Close()
@@ -150,7 +155,7 @@ func (s *thisRelease) readFolders(ctx context.Context, mounts []message.Mount, n
 			continue
 		}
 		s.carried[m.Live] = true
-		if err := readBacklog(ctx, s.chip, m, sink); err != nil {
+		if err := s.ReadBacklog(ctx, m, sink); err != nil {
 			return err
 		}
 	}

@@ -32,6 +32,8 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 	case w.Memory:
 		return "memory, since no host that can stand in has room for it within its --host-memory: " +
 			describeSeats(c.Layout().Seats(k.ID)[:1], all, "its own instance is cut off")
+	case w.Disk:
+		return "room to be saved, on the disk of its state folder, which other programs have filled"
 	case len(w.Kernels) > 0:
 		return "an answer from kernels " + spans(w.Kernels)
 	case w.Pool:

@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -93,5 +94,8 @@ func (c *Chip) UpToStay(ctx context.Context) error {
 	if err := hostfile.Remove(c.Path(borrowedMark)); err != nil { // of one who found the chip down a moment before this did
 		return err
 	}
-	return c.verifyDisks(ctx)
+	if err := c.awaitSettled(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(c.verifyCopies(ctx), c.verifyDisks(ctx)) // a file that is beyond repair must not keep the logs from being mended
 }

@@ -49,6 +49,7 @@ func (s *controller) makeChanges(ctx context.Context) {
 		}
 		switch {
 		case s.chip.processes().IsDown() || !s.presides(r):
+			s.noteShortages(nil)
 		case s.needsMark(r):
 			mark = s.process
 		case r.Layout().Planning():
@@ -100,14 +101,15 @@ func (s *controller) due(ctx context.Context, r *members.Membership, mayPlan boo
 	}
 	changes = slices.DeleteFunc(changes, func(c replica.Change) bool { return !mayPlan && c.Kind != replica.Lose || !layout.Allows(c) })
 	if len(changes) == 0 {
+		s.noteShortages(nil)
 		return replica.Change{}
 	}
-	census := s.census(ctx, layout, layout.Members())
-	for i := range changes {
-		if changes[i].Kind == replica.PlanAdd {
-			changes[i].Stranded = census.Stranded(layout)
-		}
+	// A shortage may last for days, so no disk is read back for it.
+	if len(s.shortages) > 0 && len(s.thatFit(ctx, r, s.census(ctx, layout, layout.Members(), glance), changes)) == 0 {
+		return replica.Change{}
 	}
+	census := s.census(ctx, layout, layout.Members(), readBack)
+	changes = s.thatFit(ctx, r, census, changes)
 	i := slices.IndexFunc(changes, func(c replica.Change) bool { return census.Permits(layout, c) })
 	if i < 0 || changes[i].Kind == replica.PlanRemove && s.chip.stockAll(ctx, changes[i].Host) != nil {
 		return replica.Change{}
@@ -126,6 +128,9 @@ func (s *controller) plans(r *members.Membership) (plans []replica.Change) {
 		case !member && wanted && p.Stocked && p.steady >= steadyBeats && p.Ailment == "":
 			plans = slices.Insert(plans, 0, replica.Change{Kind: replica.PlanAdd, Host: host, Weights: s.weigh(layout, host)})
 		}
+	}
+	for i := range plans {
+		plans[i].Second = plans[(i+1)%len(plans)].Host
 	}
 	if len(layout.Members())-len(unwanted) >= replica.HostsForTwo {
 		plans = append(plans, replica.Change{Kind: replica.PlanWiden})
@@ -171,7 +176,7 @@ func (s *controller) endOfPlan(ctx context.Context, r *members.Membership, overd
 	if overdue || slices.ContainsFunc(needed, func(host int) bool { return !s.peer(host).isHeard() }) {
 		return replica.Change{Kind: replica.Cancel}
 	}
-	if census := s.census(ctx, layout, next); census.Permits(layout, finish) {
+	if census := s.census(ctx, layout, next, readBack); census.Permits(layout, finish) {
 		return census.Finish(layout, func(host int) replica.MemoName { return s.heartbeatOf(host).Memo })
 	}
 	return replica.Change{}
@@ -185,12 +190,12 @@ func (s *controller) heartbeatOf(host int) heartbeat {
 }
 
 // census asks the instances of those of some hosts that are heard.
-func (s *controller) census(ctx context.Context, layout replica.Layout, hosts []int) replica.Census {
+func (s *controller) census(ctx context.Context, layout replica.Layout, hosts []int, how depth) replica.Census {
 	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool {
 		return !slices.Contains(hosts, layout.HostOf(id)) || !s.peer(layout.HostOf(id)).isHeard()
 	})
 	census := replica.Census{}
-	for _, inst := range s.chip.query(ctx, ids, readBack) {
+	for _, inst := range s.chip.query(ctx, ids, how) {
 		if inst.onlyUnstocked { // a change of seats takes no copy of a folder away, but for the one that waits for stockAll
 			inst.State = instance.Up
 		}

@@ -34,6 +34,8 @@ type controller struct {
 	advising sync.Mutex
 	// weighedAt is when makeChanges last saw the weights change.
 	weighedAt time.Time
+	// shortages are those that it last found, however new.
+	shortages []shortage
 
 	mu      sync.Mutex
 	own     heartbeat

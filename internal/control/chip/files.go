@@ -113,8 +113,9 @@ func (f Files) spread(ctx context.Context, v verb, trees []image.Hash) (apart bo
 	wanted -= len(members) - len(others)
 	results := make(chan result, len(others))
 	for _, host := range others {
+		holder := f.holderAt(host)
 		go func() {
-			o, err := f.askRPCServer(ctx, host, rpc{Verb: v, Hashes: trees, From: f.Here})
+			o, err := f.askRPCServer(ctx, host, rpc{Verb: v, Hashes: trees, From: f.Here, Holder: holder})
 			results <- result{o.Store, err}
 		}()
 	}
@@ -210,7 +211,8 @@ func (f Files) pullFiles(ctx context.Context, into store.Receiver, files []image
 			break
 		}
 		var received error
-		err := f.call(ctx, host, rpc{Verb: send, Hashes: files}, func(conn net.Conn) error {
+		_, mends := into.(store.Mender)
+		err := f.call(ctx, host, rpc{Verb: send, Hashes: files, OnlySound: mends}, func(conn net.Conn) error {
 			received = into.Receive(impatient{conn}, files)
 			return received
 		})
@@ -226,10 +228,13 @@ func (f Files) pullFiles(ctx context.Context, into store.Receiver, files []image
 }
 
 // sendFiles answers pullFiles.
-func (f Files) sendFiles(w io.Writer, files []image.Hash) error {
+func (f Files) sendFiles(w io.Writer, files []image.Hash, onlySound bool) error {
 	// The caller sees what is missing, and takes that for lost.
 	if err := f.Spare().Restore(f.Store, f.Store.Lacking(files)); errors.Is(err, store.ErrUnreadable) {
 		return err
+	}
+	if onlySound {
+		return f.Store.SendSound(w, files)
 	}
 	return f.Store.Send(w, files)
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"rookery/internal/control/chip/config"
@@ -29,9 +28,6 @@ func check(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
-
-// hangUps counts the calls to RPC servers that are not open.
-var hangUps atomic.Int32
 
 // RPC servers makes a chip of so many hosts, with no instances. The RPC servers of the first few are open, and the others hang up.
 func rpcServers(t *testing.T, count, open int, changes ...func(*Chip)) (chips []*Chip) {
@@ -56,7 +52,6 @@ func rpcServers(t *testing.T, count, open int, changes ...func(*Chip)) (chips []
 		if i >= open {
 			go func() {
 				for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
-					hangUps.Add(1)
 					conn.Close()
 				}
 			}()
@@ -90,6 +85,40 @@ func TestAKernelAsksHostsThatWereLost(t *testing.T) {
 	}
 	_, err = chips[0].Files().Disk().Read(h)
 	check(t, err)
+}
+
+// A census asks only members, and frees what none of them holds.
+func TestMembersHoldTheFilesOfAHostThatHasLeft(t *testing.T) {
+	chips := rpcServers(t, 4, 4)
+	for _, c := range chips {
+		check(t, instance.SaveMembership(c.Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}, {Wish: members.Wish{Host: 3, Name: "d"}}}))
+	}
+	isHeld := func(tree image.Hash) bool {
+		return slices.ContainsFunc(chips[:3], func(c *Chip) bool {
+			claim, err := c.StoreClaim()
+			check(t, err)
+			review, err := claim.Review()
+			check(t, err)
+			defer review.Close()
+			held, err := review.Held()
+			check(t, err)
+			return held.Has(tree)
+		})
+	}
+	command, own, visitors := chips[3].Holding(), noise(t, chips[3], 1), noise(t, chips[3], 1)
+	check(t, command.Files().Secure(t.Context(), own))
+	_, err := chips[3].carryOut(t.Context(), rpc{Verb: secure, Hashes: []image.Hash{visitors}, Holder: "a command with --connect"})
+	check(t, err)
+	if !isHeld(own) || !isHeld(visitors) {
+		t.Errorf("held for a command there: %v; for one that connects to it: %v", isHeld(own), isHeld(visitors))
+	}
+}
+
+func TestAJobWaitsForHostsThatAreStarting(t *testing.T) {
+	chips := rpcServers(t, 3, 3, func(c *Chip) { c.owner = nil })
+	if _, err := chips[0].Files().secureElsewhere(t.Context(), []image.Hash{noise(t, chips[0], 1)}); !isUnreachable(err) {
+		t.Errorf("the error is not one that is tried again: %v", err)
+	}
 }
 
 // Two hosts with one store are one copy.
@@ -187,18 +216,20 @@ func TestFoldersThatEachFitLeaveRoomForTheLogs(t *testing.T) {
 	}
 }
 
+// Connections cannot be counted, since hosts also call each other for the time. So the host answers in the end, and any RPC would clear its mark.
 func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
-	chips := rpcServers(t, 3, 2, func(c *Chip) { c.Entry = 2 })
 	silent.Clear()
-	before := hangUps.Load()
-	const files = 20
-	for i := range files {
-		h, err := chips[1].Store.Put(fmt.Append(nil, i))
-		check(t, err)
-		check(t, chips[0].Files().fetch(h, chips[0].Store))
-	}
-	if calls := hangUps.Load() - before; calls > files*3/4 {
-		t.Errorf("it was called %d times", calls)
+	defer silent.Clear()
+	for _, open := range []int{2, 3} {
+		chips := rpcServers(t, 3, open, func(c *Chip) { c.Entry = 2 })
+		for i := range 10 {
+			h, err := chips[1].Store.Put(fmt.Append(nil, i))
+			check(t, err)
+			check(t, chips[0].Files().fetch(h, chips[0].Store))
+			if isMarked, _ := silent.Load(2); isMarked != true {
+				t.Fatalf("with %d hosts open, after file %d, it does not count as silent", open, i)
+			}
+		}
 	}
 }
 

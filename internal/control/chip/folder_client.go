@@ -48,7 +48,7 @@ func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	done := make(chan struct{})
-	shared := SharedFolder{h.offer.Folder, h.mounts, func(finished bool) {
+	shared := SharedFolder{h.offer.Folder, h.mounts, o.Limits, func(finished bool) {
 		h.finished.Store(finished)
 		cancel()
 		<-done
@@ -139,7 +139,9 @@ func (h *handover) offerOnce(ctx context.Context) (reply folderReply, _ error) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	var rights []byte
 	if h.dir != nil {
-		rights = unix.UnixRights(int(h.dir.Fd()))
+		mounts := folder.OpenMounts()
+		defer mounts.Close()
+		rights = unix.UnixRights(int(h.dir.Fd()), int(mounts.Fd()))
 	}
 	h.conn, h.replies = conn, gob.NewDecoder(conn)
 	_, _, err = conn.WriteMsgUnix([]byte{0}, rights, nil)

@@ -27,8 +27,8 @@ import (
 )
 
 // Each host of a chip that stays up has one folder server, a process that its supervisor keeps running. A client hands it
-// a folder over a unix socket: one byte with the folder's descriptor, and then a folderRequest. It gets a folderReply, and
-// then a folder.Report now and then. It keeps the connection open for as long as it wants the folder served, and sends
+// a folder over a unix socket: one byte with descriptors of the folder and of its mounts, and then a folderRequest.
+// It gets a folderReply, and then a folder.Report now and then. It keeps the connection open for as long as it wants the folder served, and sends
 // one more byte if its job has ended by then.
 //
 // The server opens no path that a client or a job names. But descriptors do not outlive it, and a detached job has no client
@@ -83,6 +83,7 @@ func serveFolders(state string, flags []string) error {
 	if err := c.CheckBuild(); err != nil {
 		return err
 	}
+	c.countAs(ctx, instance.FolderHelper)
 	listener, err := c.listenForFolders()
 	if err != nil {
 		return err
@@ -139,17 +140,19 @@ func (c *Chip) listenForFolders() (*net.UnixListener, error) {
 
 func serveFolderClient(pool *folder.Pool, limits *recentLimits, conn *net.UnixConn) {
 	defer conn.Close()
-	dir, err := receiveDescriptor(conn)
+	dir, mounts, err := receiveDescriptors(conn)
 	if err != nil {
 		return
 	}
 	defer dir.Close()
 	var request folderRequest
 	if gob.NewDecoder(conn).Decode(&request) != nil {
+		mounts.Close()
 		return
 	}
 	replies := gob.NewEncoder(conn)
 	if request.Account != folder.OwnAccount() {
+		mounts.Close()
 		_ = replies.Encode(folderReply{OtherAccount: true}) // or else the client has gone
 		return
 	}
@@ -164,7 +167,7 @@ func serveFolderClient(pool *folder.Pool, limits *recentLimits, conn *net.UnixCo
 		request.Offer.Limits.Add(limits.get())
 	}
 	reports := folder.NewReports()
-	share, err := pool.Share(ctx, dir, request.Offer, reports.Add)
+	share, err := pool.ShareFrom(ctx, dir, mounts, request.Offer, reports.Add)
 	dir.Close()
 	if err != nil {
 		_ = replies.Encode(folderReply{Failure: err.Error(), NotServed: err == folder.ErrNotServed}) // likewise
@@ -184,24 +187,24 @@ func serveFolderClient(pool *folder.Pool, limits *recentLimits, conn *net.UnixCo
 	}
 }
 
-// receiveDescriptor returns nil if the first byte comes with none.
-func receiveDescriptor(conn *net.UnixConn) (*os.File, error) {
-	control := make([]byte, unix.CmsgLen(4))
+// receiveDescriptors returns nil if the first byte comes with none.
+func receiveDescriptors(conn *net.UnixConn) (dir, mounts *os.File, _ error) {
+	control := make([]byte, unix.CmsgLen(2*4))
 	_, size, flags, _, err := conn.ReadMsgUnix(make([]byte, 1), control)
 	if err == nil && flags&unix.MSG_CTRUNC != 0 {
-		return nil, unix.EMFILE
+		return nil, nil, unix.EMFILE
 	} else if err != nil || size == 0 {
-		return nil, err
+		return nil, nil, err
 	}
 	header, data, _, err := unix.ParseOneSocketControlMessage(control[:size])
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	fds, err := unix.ParseUnixRights(&unix.SocketControlMessage{Header: header, Data: data})
-	if err != nil || len(fds) == 0 {
-		return nil, err
+	if err != nil || len(fds) < 2 {
+		return nil, nil, err
 	}
-	return os.NewFile(uintptr(fds[0]), "a client's folder"), nil
+	return os.NewFile(uintptr(fds[0]), "a client's folder"), os.NewFile(uintptr(fds[1]), "its mounts"), nil
 }
 
 func (c *Chip) folderRecordPath(f foldermsg.Folder) string {
@@ -243,7 +246,7 @@ func (c *Chip) resumeFolder(pool *folder.Pool, path string) {
 		err = gob.NewDecoder(bytes.NewReader(text)).Decode(&record)
 	}
 	if err == nil {
-		err = record.share(pool)
+		err = record.share(pool, c.folderAccount())
 	}
 	if err != nil {
 		log.Printf("the folder %q is out of reach until a client attaches: %v", record.Top.Path, err)
@@ -251,12 +254,15 @@ func (c *Chip) resumeFolder(pool *folder.Pool, path string) {
 	}
 }
 
-func (r folderRecord) share(pool *folder.Pool) error {
+func (r folderRecord) share(pool *folder.Pool, own foldermsg.Account) error {
 	dir, err := r.Top.Reopen()
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
+	if now, _ := folder.Identify(dir, r.Top.ID); r.Offer.Folder.Account.IsSpareOf(own) && !now.View.Serves(r.Offer.View) { // after a reboot no mount is the same
+		return errors.New("its client had other mounts there")
+	}
 	share, err := pool.Share(context.Background(), dir, r.Offer, func(folder.Report) {})
 	if err != nil {
 		return err

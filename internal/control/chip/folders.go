@@ -27,6 +27,8 @@ type SharedFolder struct {
 	Folder foldermsg.Folder
 	// Mounts is as for folder.Share.
 	Mounts int
+	// Limits are those of the offer, and any that this process has added.
+	Limits folder.Limits
 	// Close says that this client has no more need of it, and whether its job has ended.
 	Close func(finished bool)
 }
@@ -56,7 +58,7 @@ func (c *Chip) shareItself(ctx context.Context, dir *os.File, o folder.Offer, re
 	if err != nil {
 		return SharedFolder{}, err
 	}
-	return SharedFolder{share.Folder, share.Mounts(), func(finished bool) {
+	return SharedFolder{share.Folder, share.Mounts(), o.Limits, func(finished bool) {
 		if finished {
 			share.Finish()
 		}

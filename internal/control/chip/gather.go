@@ -59,8 +59,19 @@ func (c *Chip) packDisks(w io.Writer, prefix string) error {
 	return archive.Close()
 }
 
+// An unending reader takes its end for an error. Package tar would take one between members for the archive's own.
+type unending struct{ io.Reader }
+
+func (u unending) Read(b []byte) (int, error) {
+	n, err := u.Reader.Read(b)
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
 func unpackDisks(r io.Reader, into string) error {
-	for archive := tar.NewReader(r); ; {
+	for archive := tar.NewReader(unending{r}); ; {
 		header, err := archive.Next()
 		if err == io.EOF {
 			return nil

@@ -19,10 +19,11 @@ const watchedEachSecond = 32
 var errTakenDown = errors.New("the chip was taken down before it was ready")
 
 // Ready returns when every instance is up and every kernel runs, or with the reason why that will
-// never be. It waits for as long as a fault lasts.
+// never be. It waits for as long as a fault lasts, unless the chip is stuck (stuck.go).
 func (c *Chip) Ready(ctx context.Context) (err error) {
 	waiting := c.All() // spares those that are up from being asked again and again
 	mind := c.processes().Minder(ctx)
+	var stuck stuckWatch
 	stopped := wait.Until(ctx, func() bool {
 		if c.processes().IsDown() {
 			err = errTakenDown
@@ -39,12 +40,18 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 				waiting = append(waiting, inst.ID)
 			}
 		}
-		if err = c.diagnose(asked); err != nil || len(waiting) > 0 {
-			return err != nil
+		if err = c.diagnose(asked); err != nil {
+			return true
 		}
-		s := c.Inspect(ctx)
-		err = c.diagnose(s.All())
-		return err != nil || s.Ready()
+		if len(waiting) == 0 {
+			s := c.Inspect(ctx)
+			asked = s.All() // one that was up may have found damage since
+			if err = c.diagnose(asked); err != nil || s.Ready() {
+				return true
+			}
+		}
+		err = stuck.check(ctx, c, asked)
+		return err != nil
 	})
 	if stopped != nil {
 		return fmt.Errorf("the chip is not ready (see `rookery status %s`): %w", c.Flags(), stopped)

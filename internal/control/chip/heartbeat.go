@@ -66,6 +66,9 @@ type heartbeat struct {
 	Memory config.Bytes
 	// Memo is the name of its supervisor's memos.
 	Memo replica.MemoName
+	// Device names the disk of its state folder, which other hosts may share.
+	Device    string
+	Shortages []shortage `json:",omitempty"`
 }
 
 // A hearing counts the heartbeats that have come from one process.
@@ -241,6 +244,8 @@ func (s *controller) examine(ctx context.Context) {
 	var room, unqueued, pace atomic.Int64
 	room.Store(instance.Room(s.chip.Instances()))
 	reserve := instance.Reserve(s.chip.Instances())
+	device := instance.Device(s.chip.Instances())
+	s.update(func() { s.own.Device, s.own.Vitals.Reserve = device, reserve })
 	go disk.repeat(ctx, diskEvery, func() error {
 		room.Store(instance.Room(s.chip.Instances()))
 		return instance.ProbeDisk(s.chip.Instances())

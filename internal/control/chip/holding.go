@@ -10,10 +10,11 @@ import (
 )
 
 // Whoever names a file of the store to a kernel holds it first, and until that message has committed (store.Hold). From outside, the host that
-// is given the file holds it instead, by a lease.
+// is given the file holds it instead, by a lease. A census asks only members, so a host that is none has those hold the file by leases too.
 
 type holding struct {
 	*store.Hold
+	lessee string // if it is a lease
 
 	mu      sync.Mutex
 	lessors map[int]bool // hosts
@@ -32,7 +33,9 @@ func (c *Chip) holdingFor(holder string) *Chip {
 	if holder == "" {
 		return c.Holding()
 	}
-	return c.holdingBy(c.Store.LeaseFor(c.UsesStore(), holder))
+	handle := c.holdingBy(c.Store.LeaseFor(c.UsesStore(), holder))
+	handle.holding.lessee = holder
+	return handle
 }
 
 func (c *Chip) holdingBy(hold *store.Hold) *Chip {
@@ -57,6 +60,17 @@ func (f Files) leaseFrom(host int) (holder string) {
 		h.lessors[host] = true
 	}
 	return f.hold().Name()
+}
+
+// holderAt is leaseFrom for a member that is to copy the files from this host. It is empty if this host's hold will do.
+func (f Files) holderAt(member int) string {
+	switch {
+	case f.holding == nil || f.Layout().IsMember(f.Here) && f.Membership().Wish(f.Here).Wanted:
+		return ""
+	case f.holding.lessee != "":
+		return f.holding.lessee // whose lease there runs out
+	}
+	return f.leaseFrom(member)
 }
 
 // Release lets go of all that a handle from Holding has held.

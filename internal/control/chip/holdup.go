@@ -65,6 +65,8 @@ func (s Status) Holdup(via *int) (h Holdup) {
 	causes := describeStates(absent)
 	if 2*reached <= len(s.Instances) {
 		causes = append(causes, fmt.Sprintf("there is no majority, with %d of %d", reached, len(s.Instances)))
+	} else if i := slices.IndexFunc(s.Instances, func(inst InstanceStatus) bool { return inst.Reason != "" }); len(causes) == 0 && i >= 0 {
+		causes = append(causes, fmt.Sprintf("every instance answers, but %d is not up: %s", s.Instances[i].ID, s.Instances[i].Reason))
 	} else if len(causes) == 0 {
 		causes = append(causes, "every instance answers, so suspect the network between hosts or a slow disk")
 	}

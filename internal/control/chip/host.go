@@ -305,6 +305,8 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 		go c.keepStocked(open, st)
 	}
 	go c.keepFreeing(open)
+	go instance.WatchRoom(open, c.Instances())
+	c.countAs(open, instance.HostHelper)
 	return &c, nil
 }
 
@@ -314,9 +316,16 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 	defer cancel()
 	go c.keepUnmixed(ctx, s.Say)
 	go c.heedSuccessions(ctx, st)
+	go c.keepAfarNoted(ctx)
 	go func() {
 		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.HostName(c.Here), len(c.Local()), len(c.All())))
 		err := c.Ready(ctx)
+		if errors.Is(err, errStuck) {
+			s.Say(err.Error())
+		}
+		for errors.Is(err, errStuck) {
+			err = c.Ready(ctx)
+		}
 		if err == nil && c.fills {
 			err = s.Fill(ctx, c)
 		} else if err == nil && c.archive != "" && !founded {

@@ -45,6 +45,9 @@ type HostStatus struct {
 	Kernels []int `json:"kernels"`
 	// Vitals are what its health is judged by.
 	Vitals members.Vitals `json:"vitals,omitzero"`
+
+	// isPutOff says that its coming or going waits for room, and lacksRoom that another plan waits for room there.
+	isPutOff, lacksRoom bool
 }
 
 // HostList asks every host at once how it is.
@@ -100,7 +103,10 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 		default:
 			s.State = HostUp
 		}
-		s.Reason = o.Heartbeat.Ailment
+		if s.Reason = o.Heartbeat.Ailment; s.State == Joining && s.Reason != "" { // no plan is made for one that ails
+			room, measured := c.measureRooms(ctx, []int{host})[host]
+			s.isPutOff = s.Vitals.Full || measured && room.Free < s.Vitals.Reserve
+		}
 		return nil
 	})
 	for host, s := range list {
@@ -108,6 +114,7 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 			list[host].State, list[host].Reason = Ailing, ailment
 		}
 	}
+	notePutOff(list, heartbeats, r.Len())
 	return list
 }
 
@@ -239,7 +246,7 @@ func (c *Chip) wish(ctx context.Context, makeWish func(*members.Membership, []co
 }
 
 // AwaitHost returns when a host is a member, or is none, and every log has all its copies. It fails if somebody has asked
-// for the opposite by then, since the caller may go on to switch the host off.
+// for the opposite by then, since the caller may go on to switch the host off. So it does if the seats would not fit.
 func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	host, err := c.HostNamed(name)
 	if err != nil {
@@ -248,18 +255,24 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	go func() { abort(c.AwaitAnother(ctx)) }()
+	var putOff HostStatus
+	listIfDue := c.hostLister(ctx)
 	err = wait.Until(ctx, func() bool {
 		c.peers().catchUp(ctx)
-		r := c.Membership()
-		// Where a member is yet to leave, the seats may not settle before another host has come.
-		settled := slices.ContainsFunc(r.Layout().Members(), func(host int) bool { return !r.Wish(host).Wanted }) || r.Layout().IsSettled()
+		list, r := listIfDue(), c.Membership()
+		if host < len(list) && list[host].isPutOff && list[host].Member != member && r.Wish(host).Wanted == member {
+			putOff = list[host]
+			return true
+		}
 		// A plan that was made for the opposite wish may still be finished.
-		return r.Layout().IsMember(host) == member && !r.Layout().Planning() && settled || r.Wish(host).Wanted != member || c.processes().IsDown()
+		return r.Layout().IsMember(host) == member && isSettled(r, list) || r.Wish(host).Wanted != member || c.processes().IsDown()
 	})
 	if errors.Is(err, statedir.ErrAnotherChip) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("the chip goes on with it by itself (see `rookery hosts list %s`): %w", c.Flags(), err)
+	} else if putOff.isPutOff {
+		return c.stay(ctx, host, putOff)
 	}
 	if c.Membership().Wish(host).Wanted == member {
 		err = c.Ready(ctx)
@@ -268,4 +281,38 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 		return fmt.Errorf("somebody has asked for the opposite for host %s meanwhile: see `rookery hosts list %s`", name, c.Flags())
 	}
 	return err
+}
+
+// hostLister returns a function for a wait to call at each look. That gives HostList now and then, and otherwise nothing.
+func (c *Chip) hostLister(ctx context.Context) func() []HostStatus {
+	asked := time.Now()
+	return func() (list []HostStatus) {
+		if time.Since(asked) > censusEvery {
+			list, asked = c.HostList(ctx), time.Now()
+		}
+		return list
+	}
+}
+
+// isSettled reports that no plan is under way or to come. Where a member is yet to leave, the seats may not settle before another host has come.
+func isSettled(r *members.Membership, list []HostStatus) bool {
+	layout := r.Layout()
+	isLeaving := func(host int) bool { return !r.Wish(host).Wanted }
+	lacksRoom := func(s HostStatus) bool { return s.lacksRoom }
+	return !layout.Planning() && (slices.ContainsFunc(layout.Members(), isLeaving) || layout.IsSettled() || slices.ContainsFunc(list, lacksRoom))
+}
+
+// awaitSettled is for a chip that is ready. After a loss its seats may yet have to move, if it is to bear all the next.
+func (c *Chip) awaitSettled(ctx context.Context) error {
+	if isSettled(c.Membership(), nil) {
+		return nil
+	}
+	listIfDue := c.hostLister(ctx)
+	if err := wait.Until(ctx, func() bool {
+		list := listIfDue()
+		return isSettled(c.Membership(), list) || c.processes().IsDown()
+	}); err != nil {
+		return fmt.Errorf("the chip runs, but some of its seats have yet to move: %w", err)
+	}
+	return c.Ready(ctx)
 }

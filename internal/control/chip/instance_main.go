@@ -72,13 +72,16 @@ func serve(state string, args []string) error {
 	}
 	jit.VouchForTextsWith(disk.VouchFor)
 	cfg.PutBack = func(file [32]byte) bool { return errors.Is(c.Files().putBack(disk, file), store.ErrCannotKeep) }
+	cfg.KeepSpares = func() error { return c.Files().keepSparesNow(disk) }
 	disk.WaitsForLost, cfg.LostFile = true, disk.Lost
 	engine := c.newEngine()
+	cfg.Gauge = instance.NewGauge(cfg, engine == nil)
+	cfg.Overflow = instance.NewOverflow(cfg)
 	cfg.Census = func(caller *os.File, on instance.OnNode) { c.takePartAsInstance(ctx, caller, on, disk, engine) }
 	go c.Files().keepStored(ctx, disk)
 	var spares sync.WaitGroup
 	spares.Go(func() { c.Files().keepSpares(ctx, disk) })
-	err = instance.Serve(ctx, cfg, c.factoryOn(disk, kernel.Host{Engine: engine, Overflow: instance.NewOverflow(cfg)}))
+	err = instance.Serve(ctx, cfg, c.factoryOn(disk, kernel.Host{Engine: engine, Overflow: cfg.Overflow}))
 	if !c.Fleeting || ctx.Err() == nil { // or else the chip ends for good
 		_ = c.Files().putBack(disk, disk.Unstored()...) // it has logged why
 	}

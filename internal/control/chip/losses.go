@@ -1,19 +1,25 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
+	"rookery/internal/wait"
 )
 
 // Losses is what a chip cannot get over by itself.
 type Losses struct {
 	// Kernels have no majority of good disks within reach, or have halted.
 	Kernels []int
+	// Unheard are instances that have not told of their disks, and may be all that some other kernel's majority rests on.
+	Unheard []int
 	// Survivors are the hosts that answer, and Missing the names of the members that do not.
 	Survivors []int
 	Missing   []string
@@ -23,8 +29,8 @@ type Losses struct {
 	Refusal error
 }
 
-// FindLosses fails if too few hosts answer to speak for the chip. Instances that are down count as sound if their hosts run,
-// unless they have been stopped by an earlier attempt to give the chip up.
+// FindLosses fails if too few hosts answer to speak for the chip. An instance that does not answer is no loss if its host runs,
+// unless it has been stopped by an earlier attempt to give the chip up.
 func (c *Chip) FindLosses(ctx context.Context, stopped bool) (l Losses, _ error) {
 	s, layout := c.Inspect(ctx), c.Layout()
 	for host, h := range s.Hosts {
@@ -53,18 +59,43 @@ func (c *Chip) FindLosses(ctx context.Context, stopped bool) (l Losses, _ error)
 	}
 	for kernel, k := range s.Kernels {
 		seats, sound := layout.Seats(kernel), 0
+		var unheard []int
 		for _, id := range seats {
 			inst := find(all, id)
 			comesBack := len(c.Hosts) > 0 && slices.Contains([]string{Down, Paused, Silent}, inst.State) // since its host runs
-			if comesBack && !(stopped && inst.State == Down) || slices.Contains(inst.seating.Sound, kernel) {
+			if comesBack && !(stopped && inst.State == Down) {
+				unheard = append(unheard, id)
+			} else if slices.Contains(inst.seating.Sound, kernel) {
 				sound++
 			}
 		}
-		if 2*sound <= len(seats) || k.State == instance.Halted {
+		if 2*(sound+len(unheard)) <= len(seats) || k.State == instance.Halted {
 			l.Kernels = append(l.Kernels, kernel)
+		} else if 2*sound <= len(seats) {
+			l.Unheard = append(l.Unheard, unheard...)
 		}
 	}
+	slices.Sort(l.Unheard)
+	l.Unheard = slices.Compact(l.Unheard)
 	return l, nil
+}
+
+// AwaitLosses is FindLosses, but reports no loss only if there is none: it waits for Unheard instances, and says so.
+func (c *Chip) AwaitLosses(ctx context.Context, stopped bool, say func(string)) (l Losses, err error) {
+	deadline, said := time.Now().Add(supervisor.ProcessTimeout), false
+	interrupted := wait.Until(ctx, func() bool {
+		if l, err = c.FindLosses(ctx, stopped); err != nil || len(l.Kernels) > 0 || len(l.Unheard) == 0 {
+			return true
+		}
+		if time.Now().After(deadline) {
+			err = fmt.Errorf("instances %s do not answer, so it is not known whether a kernel is lost: see `rookery status %s`", spans(l.Unheard), c.Flags())
+		} else if !said {
+			say(fmt.Sprintf("waiting for instances %s to tell of their disks", spans(l.Unheard)))
+			said = true
+		}
+		return err != nil
+	})
+	return l, cmp.Or(err, interrupted)
 }
 
 func (l Losses) String() string {

@@ -1,11 +1,13 @@
 package chip
 
 import (
+	"context"
 	"fmt"
 
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/limits"
 	"rookery/internal/kernel/node"
+	"rookery/internal/replication/instance"
 )
 
 // What guests may use of a host is fixed when the chip is made, and is part of every kernel's configuration. So a
@@ -29,6 +31,11 @@ func (c *Chip) memoryHere() config.Bytes {
 		return c.OwnMemory
 	}
 	return c.HostMemory[0]
+}
+
+// countAs has this process counted against the memory of its host, until ctx is done.
+func (c *Chip) countAs(ctx context.Context, helper instance.Helper) {
+	helper.Count(ctx, c.Instances(), int64(c.memoryHere()))
 }
 
 // memoryForTranslations is what each instance may keep of those that the store cannot take, or 0 if that is not known.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 	"rookery/internal/wait"
 )
@@ -69,13 +70,53 @@ func isOwnAddress(address string) bool {
 	return err == nil && socket.Close() == nil
 }
 
-// checkStopped is for members that have refused the connection of `down`. It fails unless no host runs but those that have obeyed, and been started again.
+// An address of this machine may be that of a tunnel, which refuses connections once it has closed. So a host notes who has answered from afar.
+
+func (c *Chip) afarFile(host int) string { return c.Path(fmt.Sprint("processes/afar-", host)) }
+
+// afar lists the hosts that have last answered at an address of this machine without being present.
+func (c *Chip) afar() []int {
+	return slices.DeleteFunc(c.Layout().Members(), func(host int) bool { return !hostfile.Exists(c.afarFile(host)) })
+}
+
+// keepAfarNoted asks each member until it has answered, and then seldom, since its machine may be replaced.
+func (c *Chip) keepAfarNoted(ctx context.Context) {
+	const seldom = time.Minute
+	noted := map[int]time.Time{}
+	for ok := true; ok; ok = wait.Sleep(ctx, heartbeatEvery) {
+		for _, host := range c.Layout().Members() {
+			if host != c.Here && time.Since(noted[host]) > seldom && c.noteIfAfar(ctx, host) {
+				noted[host] = time.Now()
+			}
+		}
+	}
+}
+
+func (c *Chip) noteIfAfar(ctx context.Context, host int) (noted bool) {
+	isPresent := func() bool {
+		present, _ := c.presentHosts() // then `down` is sure of none
+		return slices.Contains(present, host)
+	}
+	address := c.AddressOf(host)
+	switch {
+	case !isOwnAddress(address):
+		return true
+	case c.whoAnswers(ctx, address) != c.HostName(host):
+		return false
+	case isPresent():
+		return hostfile.Remove(c.afarFile(host)) == nil
+	}
+	return c.whoAnswers(ctx, address) == c.HostName(host) && !isPresent() && hostfile.Touch(c.afarFile(host)) == nil // it may just have ended
+}
+
+// checkStopped fails unless no host runs but those that have obeyed `down`, and been started again. Some members may have refused its
+// connection. A host that is no member is taken to have gone, unless it is seen to run.
 func (c *Chip) checkStopped(ctx context.Context, refusing, obeyed []int, allHere bool) error {
-	if len(refusing) == 0 {
+	if len(obeyed) == c.Membership().Hosts() {
 		return nil
 	}
 	const successors = "use the state of a host that runs"
-	if !allHere {
+	if len(refusing) > 0 && !allHere {
 		var names []string
 		for _, host := range refusing {
 			names = append(names, c.HostName(host))
@@ -93,6 +134,8 @@ func (c *Chip) checkStopped(ctx context.Context, refusing, obeyed []int, allHere
 		return len(left) == 0
 	})
 	switch {
+	case len(left) == 0 && len(refusing) == 0:
+		return nil
 	case len(left) == 0:
 		return err
 	case left[0] < c.Membership().Hosts():

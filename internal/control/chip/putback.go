@@ -127,6 +127,18 @@ func (f Files) keepSpares(ctx context.Context, disk *store.Disk) {
 	}
 }
 
+// keepSparesNow does at once, for all that an instance has read, what keepStored and keepSpares do in time. But it evicts no spare.
+func (f Files) keepSparesNow(disk *store.Disk) error {
+	if err := f.putBack(disk, disk.Unstored()...); errors.Is(err, store.ErrCannotKeep) { // or else its own copy is damaged too
+		return err
+	}
+	if f.Fleeting || !f.needsSpares() {
+		return nil
+	}
+	used, _ := disk.UsedSince(0)
+	return f.Spare().Refill(f.Store, used)
+}
+
 // needsSpares is false for one of several hosts until that has made spares of its jobs' files.
 func (f Files) needsSpares() bool {
 	_, err := os.Stat(string(f.Spare()))

@@ -2,12 +2,14 @@ package chip
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
@@ -22,8 +24,20 @@ type Remains struct {
 	// Histories replays each in turn, as replica.Salvage does. There is at least one.
 	Histories iter.Seq[History]
 	Disk      *store.Disk
-	// Troubles are for the user: hosts that gave nothing.
+	// Troubles are for the user. They name the hosts that are LeftOut, whose disks could not be copied whole.
 	Troubles []string
+	LeftOut  []int
+
+	missed *sync.Map // has those of Missed
+}
+
+// Missed lists the hosts that were out of reach when the Disk wanted a file that no other gave.
+func (r Remains) Missed() (hosts []int) {
+	for host := range r.missed.Range {
+		hosts = append(hosts, host.(int))
+	}
+	slices.Sort(hosts)
+	return hosts
 }
 
 // History is a replica.History.
@@ -67,7 +81,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 			return r, err
 		}
 	}
-	r.Troubles = c.gatherRunning(ctx, others, next)
+	r.LeftOut, r.Troubles = c.gatherRunning(ctx, others, next)
 	if !c.IsOutside() && c.Membership().Len() == 0 && instance.CheckMembership(c.Instances()) != nil {
 		r.Troubles = append(r.Troubles, fmt.Sprintf("%s is missing or damaged, so any host that has joined the chip may have been left out; "+
 			"run `rookery host` on another, or name a copy of its state folder", c.Path("members.json")))
@@ -89,7 +103,14 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 	sources = append(sources, slices.DeleteFunc(c.Files().sources(), func(host int) bool { return slices.Contains(sources, host) })...)
 	caller := *c
 	caller.anyHistory = true
-	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return caller.fetchOnce(ctx, h, into, others, sources) }
+	r.missed = new(sync.Map)
+	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error {
+		missed, err := caller.fetchOnce(ctx, h, into, others, sources, r.LeftOut)
+		for _, host := range missed {
+			r.missed.Store(host, true)
+		}
+		return err
+	}
 	replayed := instance.Salvage(c.Instances(), copies, aside, c.factoryOn(r.Disk, kernel.Host{}))
 	r.Histories = func(yield func(History) bool) {
 		replayed(func(h replica.History) bool { return yield(historyOf(h)) })
@@ -97,9 +118,9 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 	return r, ctx.Err()
 }
 
-// gatherRunning copies the disks of the other hosts, but for those whose folders are named, and says which gave nothing.
+// gatherRunning copies the disks of the other hosts, but for those whose folders are named, and says which did not give all.
 // This host's membership may be old or lost, so it goes on to the hosts that those have heard of.
-func (c *Chip) gatherRunning(ctx context.Context, named []*Chip, next func() string) (troubles []string) {
+func (c *Chip) gatherRunning(ctx context.Context, named []*Chip, next func() string) (leftOut []int, troubles []string) {
 	var failures []error // by host
 	for len(failures) < c.Membership().Hosts() {
 		var heard []greeting
@@ -121,10 +142,11 @@ func (c *Chip) gatherRunning(ctx context.Context, named []*Chip, next func() str
 	}
 	for host, err := range failures {
 		if err != nil && c.Membership().Concerns(host) {
+			leftOut = append(leftOut, host)
 			troubles = append(troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))
 		}
 	}
-	return troubles
+	return leftOut, troubles
 }
 
 func historyOf(replayed replica.History) History {
@@ -148,11 +170,42 @@ func historyOf(replayed replica.History) History {
 }
 
 // fetchOnce looks for a file in the stores of other state folders and on other hosts, and waits for none.
-func (c *Chip) fetchOnce(ctx context.Context, h image.Hash, into store.Receiver, others []*Chip, hosts []int) error {
+// If it fails, it returns the hosts that were out of reach, but for those that are known to be gone.
+func (c *Chip) fetchOnce(ctx context.Context, h image.Hash, into store.Receiver, others []*Chip, hosts, gone []int) (missed []int, _ error) {
 	files := []image.Hash{h}
 	for _, other := range others { // pullFiles says what is still amiss
 		_ = other.Store.CopyTo(into, files)
 		_ = other.Spare().Restore(into, files)
 	}
-	return c.Files().pullFiles(ctx, into, files, hosts)
+	failure := c.Files().pullFiles(ctx, into, files, hosts)
+	if !isUnreachable(failure) {
+		return nil, failure
+	}
+	for _, host := range hosts {
+		if slices.Contains(gone, host) || !c.Membership().Concerns(host) {
+			continue
+		}
+		if err := c.pullFrom(ctx, host, into, files); errors.Is(err, errOutOfReach) {
+			missed = append(missed, host)
+		} else if err == nil || errors.Is(err, store.ErrCannotKeep) {
+			return nil, err
+		}
+	}
+	return missed, failure
+}
+
+var errOutOfReach = errors.New("the host is out of reach")
+
+// pullFrom tells a host that is out of reach from one that cannot read a file. That hangs up too, but answers all else.
+func (c *Chip) pullFrom(ctx context.Context, host int, into store.Receiver, files []image.Hash) (err error) {
+	const tries = 3
+	for range tries {
+		if err = c.Files().pullFiles(ctx, into, files, []int{host}); !isUnreachable(err) {
+			break
+		}
+		if len(c.peers().greetings(ctx, []int{host})) == 0 {
+			return errOutOfReach
+		}
+	}
+	return err
 }

@@ -27,6 +27,8 @@ type rpc struct {
 	IDs []int
 	// Hashes are files to send, or trees to pull from host From, or the sum of the trees that need not be listed.
 	Hashes []image.Hash
+	// OnlySound has a host that is to send files leave its damaged ones in place.
+	OnlySound bool `json:",omitempty"`
 	// Holder is the name under which those are held for a caller outside (holding.go).
 	Holder string `json:",omitempty"`
 	// From is the caller, too, of one who keeps feeling.
@@ -60,6 +62,7 @@ const (
 	checkImage  verb = "check image"
 	disks       verb = "disks" // is answered with an archive, and no outcome
 	look        verb = "look"
+	measure     verb = "measure"
 	kill        verb = "kill"
 	stopCleanly verb = "stop"
 	wipe        verb = "wipe"
@@ -73,6 +76,7 @@ const (
 	revoked     verb = "revoked" // has public keys for its Hashes
 	listTrees   verb = "list trees"
 	stock       verb = "stock"
+	mendCopies  verb = "mend copies"
 	stamps      verb = "stamps"
 	keepStamps  verb = "keep stamps"
 	dropStamps  verb = "drop stamps"
@@ -90,6 +94,7 @@ type outcome struct {
 	Instances   []sighting
 	Faults      instance.Faults
 	Disk        DiskUsage `json:",omitzero"`
+	Room        diskRoom  `json:",omitzero"`
 	Lacking     []image.Hash
 	Store       string         `json:",omitempty"` // its Identity
 	Waits       []stamp.Wait   `json:",omitempty"`
@@ -98,6 +103,8 @@ type outcome struct {
 	Heartbeat   heartbeat      `json:",omitzero"`
 	// Decrees are those that a host knew when it had been taken down.
 	Decrees []members.Decree `json:",omitempty"`
+	// Afar are the members that it knew to be behind tunnels.
+	Afar []int `json:",omitempty"`
 	// Detours gives the relay by which the host reaches each that it cannot reach directly.
 	Detours map[int]int
 	// Unstocked is why the host cannot yet be counted on for the jobs' folders, if it cannot.
@@ -172,12 +179,17 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 		return o, os.MkdirAll(c.ownStampsPath(), 0o700)
 	case dropStamps:
 		return o, os.RemoveAll(c.ownStampsPath())
+	case mendCopies:
+		return o, c.Files().mendCopies(ctx)
 	case stock:
 		return o, c.Files().stockUp(ctx)
 	case look:
 		o.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 		o.Instances, o.Detours = c.lookHere(ctx, e.IDs, e.Depth), c.Instances().Detours(ctx)
 		o.Unstocked, o.Mixed, o.Disk = c.Files().unstocked(), c.whyMixed(), c.diskUsage()
+		return o, nil
+	case measure:
+		o.Room = diskRoom{instance.Room(c.Instances()), instance.OldDisks(c.Instances())}
 		return o, nil
 	case giveUp:
 		return o, c.recordSuccession(*e.Succession)
@@ -191,7 +203,7 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 	case resume:
 		return o, cmp.Or(c.processes().CheckInReach(), c.processes().Resume(e.IDs))
 	case down:
-		err = c.processes().Down(ctx)
+		o.Afar, err = c.afar(), c.processes().Down(ctx)
 		o.Decrees = c.Membership().Decrees() // which may have brought in a host that the caller does not know
 		return o, err
 	}

@@ -181,7 +181,7 @@ func (c rpcClient) survey(ctx context.Context) (heartbeats []*heartbeat, refusin
 		})
 		cancel()
 		for host, err := range errs {
-			if errors.Is(err, syscall.ECONNREFUSED) && r.Layout().IsMember(host) {
+			if errors.Is(err, syscall.ECONNREFUSED) && r.Concerns(host) {
 				refusing = append(refusing, host)
 			}
 		}

@@ -44,7 +44,7 @@ func (o *rpcServer) greeting() greeting {
 		Process: o.process, Here: c.Here, Description: c.Description, Founders: c.Founders, ImageName: c.ImageName, Image: c.Image,
 		Decrees: c.Membership().Decrees(), HostMemory: c.HostMemory, Booted: booted, Filed: c.Filed, Moves: c.Instances().Moves, Mixed: c.MayBeMixed(),
 		JobBase: c.JobBase, Succession: o.succession, Unfilled: c.IsUnfilled(), Weights: c.Weights, Cores: c.HostCores, FounderCores: c.FounderCores,
-		Archive: c.archive, Filler: c.filler, Down: c.processes().IsDown(),
+		Archive: c.archive, Filler: c.filler, Down: c.processes().IsDown(), Revoked: c.revokedKeys(),
 	}
 }
 
@@ -84,7 +84,7 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *instance.Pa
 	case e.Verb == greet:
 		answer.Greeting = o.greeting()
 	case e.Verb == send:
-		if err := c.Files().sendFiles(conn, e.Hashes); err != nil {
+		if err := c.Files().sendFiles(conn, e.Hashes, e.OnlySound); err != nil {
 			log.Printf("sending files to %s: %v", conn.RemoteAddr(), err)
 		}
 		return
@@ -102,6 +102,8 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *instance.Pa
 		return
 	case c.owner == nil && e.Verb == down && o.isFor(e.Identity):
 		err = c.Exclusively(c.processes().MarkDown) // it has no instances yet, and will start none
+	case c.owner == nil && (e.Verb == bring || e.Verb == pull || e.Verb == mendCopies): // the caller waits for it, as for one that is yet to listen
+		err = unreachableError{errors.New("it is still starting")}
 	case c.owner == nil:
 		err = errors.New("it has not joined the chip yet")
 	case e.Identity != c.Instances().Identity:

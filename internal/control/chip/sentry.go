@@ -9,6 +9,7 @@ import (
 
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
+	"rookery/internal/replication/instance"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/wait"
 )
@@ -54,7 +55,9 @@ func (c *Chip) standSentry(ctx context.Context, suspects func() bool) {
 // tendAlone has the supervisor of a chip on one machine do what hosts otherwise do.
 func tendAlone(d *statedir.Dir) {
 	c := &Chip{Dir: *d}
+	c.countAs(context.Background(), instance.SupervisorHelper)
 	go c.keepFreeing(context.Background())
+	go instance.WatchRoom(context.Background(), c.Instances())
 	c.standSentry(context.Background(), c.missesBackups)
 }
 

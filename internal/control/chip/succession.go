@@ -76,7 +76,7 @@ func (c *Chip) PlanSuccession(hosts []int, lastJob uint64) (Succession, error) {
 func (c *Chip) HasBeenLarge() bool { return c.Failures == 0 && c.Layout().Promises() > 1 }
 
 // GiveUp ends a chip on hosts, and returns the next once that is ready. Only that handle can give it work until Filled.
-func (c *Chip) GiveUp(ctx context.Context, s Succession) (next *Chip, _ error) {
+func (c *Chip) GiveUp(ctx context.Context, s Succession) (*Chip, error) {
 	heirs := s.Next.Description.Hosts
 	_ = parallel.Each(len(heirs), len(heirs), func(i int) error { // one that misses it learns of it from the others
 		if host := statedir.PlaceOf(c.AllHosts(), heirs[i].Name); host != c.Here {
@@ -89,8 +89,13 @@ func (c *Chip) GiveUp(ctx context.Context, s Succession) (next *Chip, _ error) {
 			return nil, err
 		}
 	}
+	return s.AwaitNext(ctx, c.State)
+}
+
+// AwaitNext returns the chip that the hosts found in a state folder, once that is ready.
+func (s Succession) AwaitNext(ctx context.Context, state string) (next *Chip, _ error) {
 	err := wait.Until(ctx, func() bool {
-		next, _ = Open(c.State)
+		next, _ = Open(state)
 		return next != nil && !s.ends(next.Founders) && next.processes().Running()
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"rookery/internal/control/chip/limits"
@@ -126,7 +127,9 @@ func (c *Chip) Up(ctx context.Context) error {
 	case wasRunning:
 		return c.Ready(ctx)
 	}
-	if err = c.Ready(ctx); err != nil && c.runsWithoutSome(ctx) {
+	if err = c.Ready(ctx); errors.Is(err, errStuck) { // its other files can still be used
+		return err
+	} else if err != nil && c.runsWithoutSome(ctx) {
 		return fmt.Errorf("%w\nthe chip has been resumed all the same: `rookery status %s` shows whether any kernel waits for that instance", err, c.Flags())
 	}
 	return c.downOnFailure(ctx, err)
@@ -189,6 +192,7 @@ func (c *Chip) takeDown(ctx context.Context, stopped func(ctx context.Context, h
 	// A host that others are reached through goes after them. Or else their refusal to be reached would pass for their end.
 	r, relays := c.Membership(), c.relays(ctx)
 	errs, unheard, obeyed := make([]error, r.Hosts()), make([]bool, r.Hosts()), make([]bool, r.Hosts())
+	var tunnelled atomic.Bool
 	takeDown := func(host int) {
 		ask, asking, member := c.ask, ctx, r.Layout().IsMember(host)
 		if host == c.Here && c.Exclusively(c.processes().MarkDown) != nil { // `rookery host` has no other way to learn of it
@@ -204,7 +208,9 @@ func (c *Chip) takeDown(ctx context.Context, stopped func(ctx context.Context, h
 			defer cancel()
 		}
 		o, err := ask(asking, host, rpc{Verb: down})
-		c.Instances().Knowing(o.Decrees)
+		if c.Instances().Knowing(o.Decrees); len(o.Afar) > 0 {
+			tunnelled.Store(true)
+		}
 		switch refused := errors.Is(err, syscall.ECONNREFUSED); {
 		case err == nil:
 			errs[host], obeyed[host] = stopped(ctx, host), true
@@ -244,7 +250,10 @@ func (c *Chip) takeDown(ctx context.Context, stopped func(ctx context.Context, h
 			}
 		}
 	}
-	return errors.Join(errors.Join(errs...), c.checkStopped(ctx, placesOf(unheard), placesOf(obeyed), allHere))
+	for host, err := range errs {
+		obeyed[host] = obeyed[host] || err != nil // enough has been said of it
+	}
+	return errors.Join(errors.Join(errs...), c.checkStopped(ctx, placesOf(unheard), placesOf(obeyed), allHere && !tunnelled.Load()))
 }
 
 func placesOf(marked []bool) (hosts []int) {

@@ -3,7 +3,9 @@ package chip
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -77,7 +79,9 @@ func (o *rpcServer) Admit(ctx context.Context, user instance.User) (instance.Pas
 	if c.Founders == nil {
 		return instance.Pass{}, errors.New("it is still waiting for the chip's other hosts")
 	}
-	if c.WasRevoked(user.PublicKey) {
+	if isRevoked, err := c.WasRevoked(user.PublicKey); err != nil && c.revokedElsewhere(ctx, map[int]bool{}) == nil { // or else another's record serves
+		return instance.Pass{}, fmt.Errorf("%w: %w", instance.ErrRefused, err)
+	} else if isRevoked {
 		return instance.Pass{}, instance.ErrRevoked
 	}
 	key := o.passes.use(ctx, c, user)
@@ -128,13 +132,25 @@ func (p *passes) release(user instance.User, key *heldKey) {
 
 // hold goes from one kernel to another, since one that is blocked would say nothing of a revocation.
 func (k *heldKey) hold(c *Chip, user instance.User) {
-	accept := sync.OnceFunc(func() { close(k.checked) })
+	accept := sync.OnceFunc(func() { go k.heedOthers(c, user) }) // only then, since the hosts may have started with the kernel
 	for patience := keyPatience; k.good.Err() == nil; patience = min(2*patience, passLinger) {
 		turn, cancel := context.WithTimeout(k.good, patience)
 		k.ask(turn, c, user, accept)
 		<-turn.Done()
 		cancel()
 	}
+}
+
+// heedOthers admits the key unless a host that answers has recorded it, and goes on asking those that do not.
+func (k *heldKey) heedOthers(c *Chip, user instance.User) {
+	admit, heard := sync.OnceFunc(func() { close(k.checked) }), map[int]bool{}
+	for !slices.Contains(c.revokedElsewhere(k.good, heard), hex.EncodeToString(user.PublicKey[:])) {
+		if admit(); !wait.Sleep(k.good, heartbeatEvery) {
+			return
+		}
+	}
+	k.end(instance.ErrRevoked)
+	_ = c.recordRevokedHere(user.PublicKey) // or else the others are asked again
 }
 
 // heedRecord ends the key's connections once the store has it as revoked. The kernels cannot hear of that while the registrar is blocked.

@@ -135,7 +135,9 @@ func (w *chipWriter) put(ctx context.Context, s source) error {
 		if err != nil {
 			return err
 		}
-		w.call(expect("making", s.to, nil), sysSymlinkat, target, abi.AT_FDCWD, w.newDraft(s.to))
+		name, making := w.newDraft(s.to), expect("making", s.to, nil)
+		w.call(making, sysSymlinkat, target, abi.AT_FDCWD, name)
+		w.date(making, name, s.info)
 	default:
 		w.skipped = errSpecial(s.from)
 	}
@@ -187,6 +189,10 @@ func (w *chipWriter) putFile(ctx context.Context, from, to string) error {
 func (w *chipWriter) setAttributes(name, shown string, like fs.FileInfo) {
 	set := expect("setting the attributes of", shown, nil)
 	w.call(set, sysFchmodat, abi.AT_FDCWD, name, uint32(like.Mode().Perm()))
+	w.date(set, name, like)
+}
+
+func (w *chipWriter) date(set handler, name string, like fs.FileInfo) {
 	mtime := like.ModTime().Sub(time.Unix(0, 0)).Nanoseconds() // which stops at the ends of its range, as the chip's times do
 	w.setTimes(set, name, mtime, mtime)
 }

@@ -3,6 +3,7 @@ package chipfiles
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,8 +19,8 @@ import (
 	"rookery/internal/storage/archive"
 )
 
-// CopyOut copies a file or a tree from an absolute path of the chip's to the host.
-func (p *Proxy) CopyOut(from, to string) error {
+// CopyOut copies a file or a tree from an absolute path of the chip's to the host. The end of ctx ends a wait for the reader of a FIFO.
+func (p *Proxy) CopyOut(ctx context.Context, from, to string) error {
 	top := from
 	p.mayNotOwn = true
 	if strings.HasSuffix(from, "/") || from == "/job" { // which is a link to the folder
@@ -46,7 +47,7 @@ func (p *Proxy) CopyOut(from, to string) error {
 			return fmt.Errorf("%s is no regular file, so it cannot be written to %s", from, to)
 		}
 	case isStream(info):
-		return p.copyToStream(files[0], to)
+		return p.copyToStream(ctx, files[0], to)
 	default:
 		if to, err = filepath.EvalSymlinks(to); err != nil {
 			return err
@@ -68,16 +69,37 @@ func isStream(info fs.FileInfo) bool {
 	return !info.Mode().IsRegular() || err == nil && os.SameFile(info, stdout)
 }
 
-func (p *Proxy) copyToStream(from *file, to string) error {
-	out, err := os.OpenFile(to, os.O_WRONLY|os.O_APPEND, 0)
+// copyToStream leaves the open and the writes to a goroutine, since nothing interrupts those.
+func (p *Proxy) copyToStream(ctx context.Context, from *file, to string) error {
+	in, out := io.Pipe()
+	defer context.AfterFunc(ctx, func() { in.CloseWithError(context.Cause(ctx)) })()
+	written := make(chan error, 1)
+	go func() {
+		err := appendTo(to, in)
+		in.CloseWithError(err)
+		written <- err
+	}()
+	w := streamWriter{to: out}
+	err := p.readAny([]*file{from}, &w)
+	if err == nil {
+		err = w.fillTo(w.size)
+	}
+	out.Close()
+	select {
+	case failure := <-written:
+		return cmp.Or(err, failure)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func appendTo(name string, from io.Reader) error {
+	to, err := os.OpenFile(name, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	w := streamWriter{to: out}
-	if err = p.readAny([]*file{from}, &w); err == nil {
-		err = w.fillTo(w.size)
-	}
-	return errors.Join(err, out.Close())
+	_, err = io.Copy(to, from)
+	return errors.Join(err, to.Close())
 }
 
 // A streamWriter is the archive.Sink for one regular file that goes where there can be no holes.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"rookery/internal/abi"
@@ -46,7 +47,7 @@ func (w *hostWriter) Put(record proto.Message) error {
 	if err := w.finishFile(); err != nil {
 		return err
 	}
-	if len(w.drafts) >= hostfile.SyncedAtOnce {
+	if len(w.drafts) >= hostfile.SyncedAtOnce() {
 		if err := w.publish(); err != nil {
 			return err
 		}
@@ -73,13 +74,36 @@ func (w *hostWriter) create(e *archive.Entry) (err error) {
 			w.drafts, w.open, w.entry = append(w.drafts, d), append(w.open, f), e
 		}
 	case abi.S_IFLNK:
-		if err = w.root.Symlink(string(e.Target), d.name); err == nil {
-			w.drafts = append(w.drafts, d)
-		}
+		err = w.createLink(d, e)
 	default:
 		w.skipped = errSpecial(string(e.Path))
 	}
 	return err
+}
+
+// createLink first tries to date a link that leads nowhere. If that fails it dates none: sshfs would date the target.
+func (w *hostWriter) createLink(d draft, e *archive.Entry) error {
+	if err := w.root.Symlink(path.Base(d.name), d.name); err != nil {
+		return err
+	}
+	datable := w.dateLink(d.name, e.Mtime) == nil
+	if err := cmp.Or(w.root.Remove(d.name), w.root.Symlink(string(e.Target), d.name)); err != nil {
+		return err
+	}
+	if w.drafts = append(w.drafts, d); !datable {
+		return nil
+	}
+	return w.dateLink(d.name, e.Mtime)
+}
+
+func (w *hostWriter) dateLink(name string, mtime int64) error {
+	dir, err := w.root.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(mtime)}
+	return os.NewSyscallError("utimensat", unix.UtimesNanoAt(int(dir.Fd()), path.Base(name), times, unix.AT_SYMLINK_NOFOLLOW))
 }
 
 func (w *hostWriter) finishFile() error {
@@ -112,6 +136,14 @@ func (w *hostWriter) setAttributes(name string, e *archive.Entry) error {
 	return errors.Join(w.root.Chmod(name, fs.FileMode(e.Mode&ownBits)), w.root.Chtimes(name, time.Time{}, time.Unix(0, e.Mtime)))
 }
 
+func (w *hostWriter) syncDir(name string) error {
+	dir, err := w.root.Open(name) // which takes a path of any length
+	if err != nil {
+		return err
+	}
+	return hostfile.SyncAndClose([]*os.File{dir})
+}
+
 // close keeps the last file only if the copy has not failed.
 func (w *hostWriter) close(err error) error {
 	if err == nil {
@@ -124,7 +156,7 @@ func (w *hostWriter) close(err error) error {
 	}
 	err = errors.Join(err, w.publish())
 	for name := range w.changed {
-		err = cmp.Or(err, hostfile.SyncDir(w.root.Name()+"/"+name))
+		err = cmp.Or(err, w.syncDir(name))
 	}
 	for _, dir := range slices.Backward(w.dirs) {
 		err = errors.Join(err, w.setAttributes(w.name(dir), dir))

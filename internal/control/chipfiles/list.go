@@ -39,15 +39,15 @@ func (p *Proxy) list() ([]*file, error) {
 
 // listBelow is list for some paths, and all that is in them.
 func (p *Proxy) listBelow(level []*file) ([]*file, error) {
-	return p.listWithin(level, func(*file) bool { return true })
+	return p.listWithin(level, p.lstat, func(*file) bool { return true })
 }
 
-// listWithin is listBelow for only the files that are wanted. It asks about each once it has its stat.
-func (p *Proxy) listWithin(level []*file, wanted func(*file) bool) (all []*file, err error) {
+// listWithin is listBelow for only the files that are wanted. It asks about each once look has given its stat.
+func (p *Proxy) listWithin(level []*file, look func(string, *stat), wanted func(*file) bool) (all []*file, err error) {
 	unwanted := func(f *file) bool { return !wanted(f) }
 	for len(level) > 0 && err == nil {
 		for _, f := range level {
-			p.lstat(f.path, &f.stat)
+			look(f.path, &f.stat)
 		}
 		err = p.flush()
 		level = slices.DeleteFunc(level, unwanted)

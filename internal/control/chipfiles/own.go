@@ -23,9 +23,19 @@ func (p *Proxy) Identify(file string) (FileID, error) {
 	return FileID{st.Device, st.Inode}, err
 }
 
+// IsRemoved reports whether the volume that is mounted at a path has been removed.
+func (p *Proxy) IsRemoved(point string) (removed bool, _ error) {
+	p.callLstat(point, func(_ int64, _ []byte, errno error) error {
+		removed = errno == abi.ESTALE
+		return nil
+	})
+	err := p.flush()
+	return removed, err
+}
+
 // An OwnTree is the listing of one of a job's own file systems. It is for a chip whose kernels cannot list that themselves.
 type OwnTree struct {
-	// Mounts has what is mounted in it, by where that is now.
+	// Mounts has what is mounted in it, by where that is now. A volume that has been removed has the zero FileID.
 	Mounts map[string]FileID
 
 	top   string
@@ -37,8 +47,15 @@ type OwnTree struct {
 func (p *Proxy) ListOwn(top string) (*OwnTree, error) {
 	p.inView, top = true, strings.TrimSuffix(top, "/")
 	tree := &OwnTree{Mounts: map[string]FileID{}, top: top, first: &file{path: top + "/."}}
+	look := func(file string, into *stat) {
+		if file == tree.first.path {
+			p.lstat(file, into)
+		} else {
+			p.lstatOr(abi.ESTALE, file, into)
+		}
+	}
 	var err error
-	tree.files, err = p.listWithin([]*file{tree.first}, func(f *file) bool {
+	tree.files, err = p.listWithin([]*file{tree.first}, look, func(f *file) bool {
 		if f.Device != tree.first.Device {
 			tree.Mounts[path.Clean(f.path)] = FileID{f.Device, f.Inode}
 		}

@@ -281,12 +281,25 @@ type stat struct {
 
 func nanoseconds(t abi.Timespec) int64 { return t.Sec*1e9 + t.Nsec }
 
-func (p *Proxy) lstat(file string, into *stat) {
-	name := p.enter(file)
-	p.call(expect("looking at", file, func(_ int64, output []byte) error {
+func (p *Proxy) lstat(file string, into *stat) { p.lstatOr(nil, file, into) }
+
+// lstatOr is lstat, but one error is no failure, and leaves into as it is.
+func (p *Proxy) lstatOr(harmless error, file string, into *stat) {
+	take := expect("looking at", file, func(_ int64, output []byte) error {
 		_, err := binary.Decode(output, le, into)
 		return err
-	}), sysFstatat, abi.AT_FDCWD, name, structOutput(unsafe.Sizeof(*into)), abi.AT_SYMLINK_NOFOLLOW)
+	})
+	p.callLstat(file, func(result int64, output []byte, errno error) error {
+		if errno != nil && errno == harmless {
+			return nil
+		}
+		return take(result, output, errno)
+	})
+}
+
+func (p *Proxy) callLstat(file string, take handler) {
+	name := p.enter(file)
+	p.call(take, sysFstatat, abi.AT_FDCWD, name, structOutput(unsafe.Sizeof(stat{})), abi.AT_SYMLINK_NOFOLLOW)
 }
 
 // RootIsShared reports whether /root is the chip's. Where the image has files there, each job has a copy of those in its place.

@@ -26,12 +26,16 @@ func IsDisturbed(err error) bool {
 }
 
 // Read gives a sink all the chip's own files. It returns those that changed meanwhile. If there are none,
-// the sink has had the files as they all were at one moment.
-func (p *Proxy) Read(sink archive.Sink, launch Launcher) (changed []string, _ error) {
+// the sink has had the files as they all were throughout the call of begin, which gives it.
+func (p *Proxy) Read(begin func() (archive.Sink, error), launch Launcher) (changed []string, _ error) {
 	files, err := p.list()
 	if err == nil {
 		err = p.describe(files)
 	}
+	if err != nil {
+		return nil, err
+	}
+	sink, err := begin()
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -79,7 +80,11 @@ func (w *Writer) create(e *archive.Entry) {
 		dir, first := path.Split(string(e.Link))
 		p.open(dir+".", abi.O_RDONLY|abi.O_DIRECTORY, firstFD)
 		name := p.enter(file)
-		p.call(made, sysLinkat, firstFD, first, abi.AT_FDCWD, name, 0)
+		flags := 0
+		if strings.HasPrefix(dir, "/dev/shm/") != strings.HasPrefix(file, "/dev/shm/") {
+			flags = abi.LinkAcrossShm
+		}
+		p.call(made, sysLinkat, firstFD, first, abi.AT_FDCWD, name, flags)
 		p.close(dir, firstFD)
 		return
 	}

@@ -17,6 +17,13 @@ import (
 type bookmark struct {
 	path string
 	file *os.File
+	last entry
+}
+
+// An entry is what the file holds. Its doubt is that of all clients so far, since only the last lives to tell of it.
+type entry struct {
+	Place place
+	Doubt doubt
 }
 
 // A place says that the pipe begins at From, or anywhere up to To if the client was killed within the call that consumed it.
@@ -24,7 +31,9 @@ type place struct{ From, To int64 }
 
 // newBookmark takes the job's nonce, which no other user can guess.
 func newBookmark(nonce uint64, pipe message.PipeID) *bookmark {
-	return &bookmark{path: filepath.Join(os.TempDir(), fmt.Sprintf("rookery-pipe-%x-%x-%x", nonce, pipe.Device, pipe.Inode))}
+	b := &bookmark{path: filepath.Join(os.TempDir(), fmt.Sprintf("rookery-pipe-%x-%x-%x", nonce, pipe.Device, pipe.Inode))}
+	b.last, _ = b.get()
+	return b
 }
 
 func (b *bookmark) put(p place) {
@@ -35,9 +44,17 @@ func (b *bookmark) put(p place) {
 		_ = os.Remove(b.path) // an earlier client's
 		b.file, _ = os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	}
-	data, _ := binary.Append(nil, binary.LittleEndian, p)
+	b.last.Place = p
+	data, _ := binary.Append(nil, binary.LittleEndian, b.last)
 	if _, err := b.file.WriteAt(data, 0); err != nil {
 		_ = os.Remove(b.path) // an old place is worse than none
+	}
+}
+
+func (b *bookmark) putDoubt(d doubt) {
+	if b != nil {
+		b.last.Doubt = d
+		b.put(b.last.Place)
 	}
 }
 
@@ -48,13 +65,13 @@ func (b *bookmark) begin(position int64) {
 	}
 }
 
-// get returns the zero place if there is none.
-func (b *bookmark) get() (p place, found bool) {
+// get returns the zero entry if there is none.
+func (b *bookmark) get() (e entry, found bool) {
 	if b == nil || hostfile.CheckSecret(b.path) != nil {
-		return p, false
+		return e, false
 	}
-	_, err := binary.Decode(hostfile.ReadUpTo(b.path, binary.Size(p)), binary.LittleEndian, &p) // a short file leaves p alone
-	return p, err == nil
+	_, err := binary.Decode(hostfile.ReadUpTo(b.path, binary.Size(e)), binary.LittleEndian, &e) // a short file leaves e alone
+	return e, err == nil
 }
 
 func (b *bookmark) close() {

@@ -15,21 +15,22 @@ import (
 	"rookery/internal/kernel/job/message"
 )
 
-// A descriptor is an inherited regular file. The job's calls are made on that very description, since other programs share its offset and its locks.
+// A descriptor is an inherited regular file or pipe. The job's calls are made on that very description, since other programs share its offset and its locks.
 type descriptor struct {
 	mu sync.Mutex
 	// numbers are its own and those of its copies. There are none once it is closed.
 	numbers []int
-	appends bool        // the description has O_APPEND
+	appends bool // the description has O_APPEND
+	pipe    bool
 	seen    unix.Stat_t // after the last call
 }
 
 func sharedDescriptors(all []message.Descriptor) map[int]*descriptor {
 	shared := map[int]*descriptor{}
 	for _, d := range all {
-		if d.Shared {
-			shared[d.Number] = &descriptor{numbers: []int{d.Number}, appends: d.Flags&unix.O_APPEND != 0}
-		} else if original := shared[d.Of]; d.Path == "" && original != nil {
+		if d.Shared || d.Pipe != nil {
+			shared[d.Number] = &descriptor{numbers: []int{d.Number}, appends: d.Flags&unix.O_APPEND != 0, pipe: d.Pipe != nil}
+		} else if original := shared[d.Of]; d.IsCopy() && original != nil {
 			original.numbers = append(original.numbers, d.Number)
 		}
 	}
@@ -42,6 +43,9 @@ func (s *session) callDescriptor(ctx context.Context, m message.DescriptorCall) 
 	go func() {
 		result := message.DescriptorResult{Serial: m.Serial, Errno: abi.EBADF}
 		if d != nil {
+			if m.Kind == message.PollCall {
+				d.awaitEvents(ctx, uint32(m.Size))
+			}
 			result.Errno = errnoOf(d.call(m, &result))
 		}
 		asker.send(ctx, result)
@@ -65,16 +69,25 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 		return unix.EBADF
 	}
 	fd := d.numbers[0]
+	if d.pipe && m.Kind != message.CloseCall {
+		return callPipe(fd, m, result)
+	}
 	switch m.Kind {
 	case message.ReadCall:
 		data := make([]byte, min(m.Size, message.PieceSize))
 		var count int
-		count, err = unix.Read(fd, data)
+		if m.At != nil {
+			count, err = unix.Pread(fd, data, *m.At)
+		} else {
+			count, err = unix.Read(fd, data)
+		}
 		result.Bytes = data[:max(0, count)]
 	case message.WriteCall:
 		result.Count, err = d.write(fd, m)
 	case message.SeekCall:
 		result.Offset, err = unix.Seek(fd, m.Size, m.Whence)
+	case message.TruncateCall:
+		err = unix.Ftruncate(fd, m.Size)
 	case message.SyncCall:
 		err = unix.Fsync(fd)
 	case message.LockCall:
@@ -92,6 +105,12 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 	if before := d.seen; err == nil {
 		err = unix.Fstat(fd, &d.seen)
 		result.Changed = d.seen.Size != before.Size || d.seen.Ctim != before.Ctim
+		result.Size, result.Mtime = d.seen.Size, d.seen.Mtim.Nano()
+	}
+	if m.At != nil && m.Appends {
+		result.Offset = result.Size
+	} else if m.At != nil {
+		result.Offset = *m.At + int64(len(result.Bytes)+result.Count)
 	}
 	return err
 }
@@ -99,7 +118,10 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 // write returns 0 if the job's limit lets it write nothing.
 func (d *descriptor) write(fd int, m message.DescriptorCall) (int, error) {
 	position, err := unix.Seek(fd, 0, io.SeekCurrent)
-	flags := 0
+	flags, at := 0, int64(atOffset)
+	if m.At != nil {
+		position, at = *m.At, *m.At
+	}
 	if m.Appends {
 		var stat unix.Stat_t
 		err = unix.Fstat(fd, &stat)
@@ -110,9 +132,14 @@ func (d *descriptor) write(fd int, m message.DescriptorCall) (int, error) {
 	}
 	data := m.Bytes[:min(int64(len(m.Bytes)), m.Size-position)]
 	if d.appends && !m.Appends {
-		return writeWithoutAppending(fd, data, position)
+		count, err := writeWithoutAppending(fd, data, position)
+		if m.At == nil {
+			_, errSeek := unix.Seek(fd, int64(count), io.SeekCurrent)
+			err = errors.Join(err, errSeek)
+		}
+		return count, err
 	}
-	return unix.Pwritev2(fd, [][]byte{data}, atOffset, flags)
+	return unix.Pwritev2(fd, [][]byte{data}, at, flags)
 }
 
 // writeWithoutAppending is for a job that has cleared O_APPEND. The host's flag stays, since nobody would hear that the job had set it again.
@@ -122,6 +149,5 @@ func writeWithoutAppending(fd int, data []byte, position int64) (int, error) {
 		return 0, err
 	}
 	count, err := file.WriteAt(data, position)
-	_, errSeek := unix.Seek(fd, int64(count), io.SeekCurrent)
-	return count, errors.Join(err, errSeek, file.Close())
+	return count, errors.Join(err, file.Close())
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 
 	"rookery/internal/kernel/job/message"
 )
@@ -25,12 +26,35 @@ func (s *session) prepareEmulated(ctx context.Context) (err error) {
 	if s.start.Cwd, err = unix.Getwd(); err != nil {
 		return fmt.Errorf("the working folder cannot be found: %w", err)
 	}
-	if uid, gid := os.Geteuid(), os.Getegid(); uid != 0 || gid != 0 {
+	groups, err := os.Getgroups()
+	if err != nil {
+		return err
+	}
+	for _, gid := range groups {
+		s.start.Emulated.Groups = append(s.start.Emulated.Groups, uint32(gid))
+	}
+	if uid, gid := os.Geteuid(), os.Getegid(); uid != 0 || gid != 0 || len(groups) > 0 {
 		s.start.User = fmt.Sprintf("%d:%d", uid, gid)
 	}
 	s.start.Mounts = []message.Mount{{Guest: "/", Dir: "/"}}
 	s.openFolders()
 	return s.shareFolders(ctx)
+}
+
+// onJobsTerminal turns the descriptors of the host's terminal into copies of the job's stdin, since all its keys go there.
+func onJobsTerminal(all []message.Descriptor, keyboard *os.File) []message.Descriptor {
+	terminal, _ := unix.IoctlGetUint32(int(keyboard.Fd()), unix.TIOCGDEV) // which sees through /dev/tty
+	all = slices.Clone(all)
+	for i, d := range all {
+		if d.Pipe == nil || !term.IsTerminal(d.Number) {
+			continue
+		}
+		_, notMaster := unix.IoctlGetUint32(d.Number, unix.TIOCGPTN)
+		if device, err := unix.IoctlGetUint32(d.Number, unix.TIOCGDEV); err == nil && device == terminal && notMaster != nil {
+			all[i] = message.Descriptor{Number: d.Number, Of: 0}
+		}
+	}
+	return all
 }
 
 // emulatedProgram returns the real path, from the root, of the file that the job is likely to run, or "".
@@ -43,8 +67,8 @@ func (s *session) emulatedProgram() string {
 	return strings.TrimPrefix(real, "/")
 }
 
-// Inherited describes the descriptors above 2 that this process was started with, as far as a job can have them: files and
-// directories that have a name, /dev/null, and copies of the streams.
+// Inherited describes the descriptors above 2 that this process was started with. To a job all are pipes but for regular files,
+// directories, /dev/null, and copies of the streams.
 func Inherited() (all []message.Descriptor) {
 	entries, _ := os.ReadDir("/proc/self/fd") // or else none is passed on
 	var numbers []int
@@ -81,7 +105,13 @@ func Inherited() (all []message.Descriptor) {
 		if (kind == unix.S_IFREG || kind == unix.S_IFDIR || path == os.DevNull) && unix.Stat(path, &named) == nil && named.Ino == open.Ino {
 			const passedOn = unix.O_ACCMODE | unix.O_APPEND | unix.O_SYNC | unix.O_PATH
 			shared := kind == unix.S_IFREG && flags&unix.O_PATH == 0
-			all = append(all, message.Descriptor{Number: fd, Path: path, Flags: uint32(flags & passedOn), Shared: shared})
+			all = append(all, message.Descriptor{Number: fd, Path: path, Flags: uint32(flags & passedOn), Shared: shared, Offset: this.offset})
+		} else if kind == unix.S_IFREG && flags&unix.O_PATH == 0 && filepath.IsAbs(path) { // a namespace and its like may call themselves regular
+			file := &message.InputFile{FileName: message.FileName{Path: path, Device: open.Dev, Inode: open.Ino}, Permissions: open.Mode & 0o777}
+			all = append(all, message.Descriptor{Number: fd, Flags: uint32(flags), Shared: true, Offset: this.offset, Nameless: file})
+		} else if kind != unix.S_IFDIR && flags&unix.O_PATH == 0 {
+			pipe := &message.Pipe{PipeID: message.PipeID{Device: open.Dev, Inode: open.Ino}, Events: pollEvents(fd, pipeEvents, 0)}
+			all = append(all, message.Descriptor{Number: fd, Flags: uint32(flags), Pipe: pipe})
 		}
 	}
 	return all

@@ -26,7 +26,9 @@ func newFileLocks(file *os.File, mode int) *fileLocks {
 
 // lock makes one of the job's calls on the host, without waiting. It fails with EAGAIN if another lock is in the way.
 func (f *fileLocks) lock(m message.FileLock) (obstacle abi.Flock, _ abi.Errno) {
-	if m.Close {
+	if m.Close && m.Owner == (message.LockOwner{}) {
+		return obstacle, errnoOf(letGoOf(f.file))
+	} else if m.Close {
 		f.lockers[m.Owner].Close() // which may be nil, if an earlier client had it
 		delete(f.lockers, m.Owner)
 		return obstacle, 0
@@ -40,6 +42,16 @@ func (f *fileLocks) lock(m message.FileLock) (obstacle abi.Flock, _ abi.Errno) {
 		return obstacle, abi.ENOLCK
 	}
 	return obstacle, abi.Errno(errno)
+}
+
+// letGoOf closes a stream's description. Its number stays taken, since other goroutines may still use that.
+func letGoOf(file *os.File) error {
+	null, err := os.Open(os.DevNull)
+	if err != nil {
+		return err
+	}
+	defer null.Close()
+	return unix.Dup3(int(null.Fd()), int(file.Fd()), 0)
 }
 
 // lockDescription makes a call on the locks that an open file owns.

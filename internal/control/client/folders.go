@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/parallel"
@@ -24,6 +25,8 @@ type hostFolder struct {
 	// top is nil if a client that attaches cannot find it, and missing says why. The chip may still have it.
 	top     *os.File
 	missing error
+	// way is nil, unless top is on a read-only mount, and the job may write the same directory through another.
+	way     *hostFolder
 	unshare func(finished bool) // or nil
 	mounts  int                 // as in chip.SharedFolder
 }
@@ -72,37 +75,122 @@ func (s *session) shareFolders(ctx context.Context) error {
 		return nil
 	}
 	if !s.stranger && s.start.Emulated == nil && !s.chip.IsTemporary() {
-		var dirs []*os.File
-		for _, f := range s.folders {
-			if dirs = append(dirs, f.top); f.top == nil {
-				return f.missing
-			}
-		}
-		names, choice, err := s.chip.NameFolders(ctx, dirs)
+		choice, err := s.nameFolders(ctx)
 		if err != nil {
-			return fmt.Errorf("serving %s: %w", s.folders[0].mount.Dir, err)
+			return err
 		}
 		defer choice.Close()
-		for i, f := range s.folders {
-			f.mount.Live = names[i]
-		}
+	}
+	if err := s.watchMounts(); err != nil {
+		return fmt.Errorf("following the folders' mounts: %w", err)
 	}
 	limits := s.limits()
 	return parallel.Each(len(s.folders), atOnce, func(i int) error {
 		f := s.folders[i]
+		way := cmp.Or(f.way, f)
 		offer := folder.Offer{Folder: f.mount.Live, Limits: limits}
+		if !s.stranger {
+			offer.View = way.mount.Terms.View
+		}
 		if s.start.Emulated != nil {
 			offer.Sparse, offer.Program = s.chip.RootAccount(), s.emulatedProgram()
 		}
-		shared, err := s.chip.ShareFolder(ctx, f.top, offer, s.reports.Add)
+		shared, err := s.chip.ShareFolder(ctx, way.top, offer, s.reports.Add)
 		if err == folder.ErrNotServed {
 			return s.missingError(f)
 		} else if err != nil {
 			return fmt.Errorf("serving %s: %w", f.mount.Dir, err)
 		}
 		f.mount.Live, f.unshare, f.mounts = shared.Folder, shared.Close, shared.Mounts
+		if !s.chip.IsTemporary() {
+			f.mount.Terms.Limits = shared.Limits.Packed()
+		}
 		return nil
 	})
+}
+
+// A mountWatch is what folder.WatchMounts returns, or nil.
+type mountWatch func() map[*os.File]bool
+
+func (w mountWatch) end() map[*os.File]bool {
+	if w == nil {
+		return nil
+	}
+	return w()
+}
+
+func (s *session) watchMounts() (err error) {
+	views := map[*os.File]foldermsg.View{}
+	for _, f := range s.folders {
+		if f.top != nil && f.mount.Terms.View.Mount != 0 {
+			views[f.top] = f.mount.Terms.View
+		}
+	}
+	if s.remounted.end(); len(views) > 0 {
+		s.remounted, err = folder.WatchMounts(views)
+	}
+	return err
+}
+
+// missedMounts returns the problems of a job that has ended. borrowed is as in message.Done.
+func (s *session) missedMounts(borrowed []foldermsg.FileID) (problems []string) {
+	for _, f := range s.folders {
+		if slices.Contains(borrowed, f.mount.Live.Top) && s.remounted.end()[f.top] {
+			problems = append(problems, fmt.Sprintf("the mounts of %q have changed for this command, and the folder has been served through other mounts, "+
+				"so the job may have read or written other files: run it again", f.mount.Dir))
+		}
+	}
+	return problems
+}
+
+// nameFolders is chip.NameFolders for those of a new job.
+func (s *session) nameFolders(ctx context.Context) (_ folder.Link, err error) {
+	dirs := make([]folder.Identity, len(s.folders))
+	for i, f := range s.folders {
+		if f.top == nil {
+			return nil, f.missing
+		} else if dirs[i], err = folder.Identify(f.top, foldermsg.FileID{}); err != nil {
+			return nil, fmt.Errorf("serving %s: %w", f.mount.Dir, err)
+		}
+		f.mount.Terms.View = dirs[i].View
+		f.mount.Terms.View.ReadOnly = dirs[i].View.ReadOnly || f.mount.ReadOnly
+	}
+	for i, f := range s.folders {
+		for j, other := range s.folders {
+			if dirs[i].Way[0] == dirs[j].Way[0] && dirs[i].View.ReadOnly && !other.mount.Terms.View.ReadOnly {
+				f.way, dirs[i] = other, dirs[j]
+			}
+		}
+	}
+	names, choice, err := s.chip.NameFolders(ctx, dirs)
+	if err != nil {
+		return nil, s.refusedFolder(err)
+	}
+	for i, f := range s.folders {
+		f.mount.Live = names[i]
+	}
+	return choice, nil
+}
+
+// checkCopies is chip.CheckCopies for the folders of a job that this client has attached to.
+func (s *session) checkCopies(ctx context.Context) (err error) {
+	names, dirs := make([]foldermsg.Folder, len(s.folders)), make([]folder.Identity, len(s.folders))
+	for i, f := range s.folders {
+		if names[i] = f.mount.Live; f.top == nil {
+			dirs[i].Way = []foldermsg.FileID{names[i].Top}
+		} else if dirs[i], err = folder.Identify(f.top, names[i].Top); err != nil {
+			return fmt.Errorf("serving %s: %w", f.mount.Dir, err)
+		}
+	}
+	if err := s.chip.CheckCopies(ctx, names, dirs); err != nil {
+		return s.refusedFolder(err)
+	}
+	return nil
+}
+
+func (s *session) refusedFolder(err error) error {
+	refused, _ := errors.AsType[chip.FolderError](err)
+	return fmt.Errorf("serving %s: %w", s.folders[refused.Index].mount.Dir, err)
 }
 
 // isGatewayCrowded reports whether the folders' gateway anchors enough jobs. The shells and makes of all that it anchors share its one
@@ -123,6 +211,7 @@ func (s *session) missingError(f *hostFolder) error {
 }
 
 func (s *session) closeFolders() {
+	s.remounted.end()
 	for _, f := range s.folders {
 		if f.unshare != nil {
 			f.unshare(s.complete)
@@ -160,6 +249,9 @@ func (s *session) adoptFolders(ctx context.Context, start message.Start) error {
 	}
 	s.openFolders()
 	defer s.job.Waiting("taking the job's folders up")()
+	if err := s.checkCopies(ctx); err != nil {
+		return err
+	}
 	return s.shareFolders(ctx)
 }
 

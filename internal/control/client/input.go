@@ -61,8 +61,10 @@ func describeInput(r io.Reader) message.Source {
 	case err != nil:
 		return message.Source{}
 	case info.Mode()&fs.ModeCharDevice != 0:
-		typed := term.IsTerminal(int(f.Fd()))
-		return message.Source{Some: info.Sys().(*syscall.Stat_t).Rdev != nullDevice && !typed, Typed: typed}
+		device := info.Sys().(*syscall.Stat_t).Rdev
+		return message.Source{Some: device != nullDevice && !term.IsTerminal(int(f.Fd())), Typed: unix.Major(device) != unix.Major(nullDevice)}
+	case info.Mode()&fs.ModeSocket != 0 && pipeID(f) == message.PipeID{}:
+		return message.Source{Some: true, Typed: true}
 	case !info.Mode().IsRegular(), info.Size() == 0 && isOfProc(f):
 		return message.Source{Some: true, Pipe: pipeID(f)}
 	}
@@ -81,7 +83,7 @@ func fileID(f *os.File, info fs.FileInfo) message.FileID {
 	return id
 }
 
-// nullDevice is the number of /dev/null.
+// nullDevice is the number of /dev/null. Its siblings, such as /dev/zero, lose nothing by being read ahead.
 const nullDevice = 1<<8 | 3
 
 // isOfProc reports whether f is in /proc, whose files have no size, whatever they hold.
@@ -248,8 +250,7 @@ func (in *input) watchTerminal(ctx context.Context, terminal *os.File) {
 }
 
 func isReadable(f *os.File, waitMilliseconds int) bool {
-	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(f.Fd()), Events: unix.POLLIN}}, waitMilliseconds) // only a signal fails it
-	return ready > 0
+	return pollEvents(int(f.Fd()), unix.POLLIN, waitMilliseconds) != 0
 }
 
 // tellOfTyping reports whether there was anything to tell. With no credit nothing here reads the terminal, so what it sees stays there.
@@ -278,7 +279,6 @@ func (in *input) end(ctx context.Context, err error, some bool) {
 			in.credit = 0
 		}
 		switch {
-		case err == errGivenBack:
 		case err != nil && err != io.EOF && !errors.Is(err, syscall.EBADF): // nohup leaves a stdin that is not open for reading
 			in.cutBy = err.Error()
 		case !in.unfinished || some:

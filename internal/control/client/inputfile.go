@@ -1,112 +1,75 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
-	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/job/message"
 )
 
-// An inputFile is a stdin that is a regular file. Other commands share its offset: the next of a script, and any that run beside
-// this one. So it is read as stdio would: ahead of the job, and what the job has not taken is given back in the end.
-//
-// Invariant: the offset never goes back over a byte that another command has read, unless the job has moved it to before where it began.
+// An inputFile is a stdin that is a regular file. It is sent ahead by position, which leaves alone the offset that other commands share.
 type inputFile struct {
-	mu   sync.Mutex
 	file *os.File
-	// cursor is the file, or a position of this client's own: see goOnAfter.
-	cursor    io.ReadSeeker
-	locks     *fileLocks // are used only by the session's goroutine
-	supplied  int64      // to the job, by all its clients
-	inherited int64      // of that, by the earlier ones
-	// aligned says that the job's positions are this file's: all that was supplied lies in it in one run, from origin on.
+	next atomic.Int64 // the position of the next byte to be sent
+	// aligned says that the job's positions are this file's.
 	aligned bool
-	origin  int64
-	// What lies between from and to has been read by this client alone.
-	from, to  int64
-	givenBack bool
-	// dropped says that bytes which the job did not take could not be given back.
-	dropped bool
+	// These are used only by the session's goroutine. The offset is nil if the job makes DescriptorCalls.
+	offset *inputOffset
+	locks  *fileLocks
 }
 
-var errGivenBack = errors.New("the job has ended")
+// newInputFile takes a nil greeting for the client that has started the job. sameFile is as input.inherit reports it.
+func newInputFile(file *os.File, first message.Source, greeting *message.Attached, sameFile bool) *inputFile {
+	f := &inputFile{file: file, aligned: sameFile, locks: newFileLocks(file, os.O_RDONLY)}
+	f.offset = &inputOffset{file: file, origin: first.Offset, at: first.Offset, joined: greeting == nil}
+	next := first.Offset
+	if greeting != nil {
+		begin, sent := describeInput(file).Offset, greeting.Lookahead.End
+		if next = begin; greeting.Had != nil {
+			begin, next, sent = greeting.Had.Source.Offset, greeting.Had.Source.Offset+greeting.Had.Length, greeting.EarlierInput
+		}
+		if !sameFile {
+			f.offset.origin, f.offset.floor, f.offset.at = next-sent, begin, begin
+		}
+	}
+	f.next.Store(next)
+	return f
+}
 
 func (f *inputFile) Read(b []byte) (int, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.givenBack {
-		return 0, errGivenBack
-	}
-	n, err := f.cursor.Read(b)
-	if n > 0 {
-		now := f.offset()
-		if now != f.to+int64(n) {
-			f.from = now - int64(n)
-		}
-		f.to, f.supplied = now, f.supplied+int64(n)
-		f.aligned = f.aligned && now == f.origin+f.supplied
-	}
+	n, err := f.file.ReadAt(b, f.next.Load())
+	f.next.Add(int64(n))
 	return n, err
 }
 
-func (f *inputFile) offset() int64 {
-	offset, _ := f.cursor.Seek(0, io.SeekCurrent) // it cannot fail on a regular file
-	return offset
-}
-
-// giveBack is told how many bytes the job has taken in all.
-func (f *inputFile) giveBack(taken int64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	switch unread := min(f.supplied-taken, f.to-f.from); {
-	case f.givenBack, taken == f.supplied:
-	case f.aligned && f.offset() == f.origin+f.supplied:
-		_, _ = f.cursor.Seek(taken-f.supplied, io.SeekCurrent)
-	case unread > 0 && f.offset() == f.to:
-		_, _ = f.cursor.Seek(-unread, io.SeekCurrent)
-		f.dropped = unread < f.supplied-max(taken, f.inherited)
-	default:
-		f.dropped = f.supplied > max(taken, f.inherited)
-	}
-	if f.cursor != f.file && !f.givenBack && taken > f.inherited && f.offset() > describeInput(f.file).Offset {
-		_, _ = f.file.Seek(f.offset(), io.SeekStart)
-	}
-	f.givenBack = true
-}
-
-var errDroppedInput = errors.New("another program read the job's input while the job did, and bytes that the job had been sent ahead went to neither: " +
-	"do not trust what they made, and give each an input of its own")
-
-// failure is not nil if bytes were skipped. f may be nil.
+// failure is not nil if bytes were skipped or repeated. f may be nil.
 func (f *inputFile) failure() error {
-	if f == nil {
-		return nil
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.dropped {
-		return errDroppedInput
+	if f != nil && f.offset != nil && f.offset.conflict {
+		return errSharedInput
 	}
 	return nil
+}
+
+func (s *session) moveOffset(ctx context.Context, m message.MoveOffset) {
+	if f := s.inputFile; f != nil && f.offset != nil {
+		if f.offset.follow(m.Own); m.Call != nil {
+			s.link.send(ctx, f.offset.call(*m.Call))
+		}
+	}
 }
 
 var errNotAligned = errors.New("the job moved about in its file, and this client has another input, or another command has read a part of it")
 
 // piece reads at one of the job's positions, and leaves the offset alone.
 func (f *inputFile) piece(offset, length int64) ([]byte, error) {
-	if f == nil {
-		return nil, errNotAligned
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !f.aligned {
+	if f == nil || !f.aligned {
 		return nil, errNotAligned
 	}
 	return io.ReadAll(io.NewSectionReader(f.file, offset, length))
@@ -130,6 +93,12 @@ func (s *session) inspectInput(ctx context.Context, m message.InspectOutput) mes
 		state.Obstacle, state.Errno = s.inputFile.locks.lock(*m.Lock)
 		return state
 	}
+	if len(m.Attributes) > 0 {
+		for _, e := range m.Attributes {
+			state.Errno = cmp.Or(state.Errno, errnoOf(setAttribute(s.inputFile.file, e)))
+		}
+		return state
+	}
 	piece := s.pieceOfInput(ctx, m.Position, int64(min(m.Length, message.PieceSize)))
 	state.Known, state.Bytes = piece.Failure == "", piece.Bytes
 	return state
@@ -140,24 +109,12 @@ func (s *session) measureInput(ctx context.Context) {
 	now := describeInput(s.job.Stdin)
 	var stat unix.Stat_t
 	if f := s.inputFile; f != nil {
-		f.mu.Lock()
-		now.Some = now.Size > f.offset()
+		now.Some = now.Size > f.next.Load()
 		now.Regular = now.Regular && unix.Fstat(int(f.file.Fd()), &stat) == nil
-		f.mu.Unlock()
 	}
 	if grown := s.input.measured(ctx, now, stat.Ctim.Nano()); grown {
 		go s.input.run(ctx, s.inputFile, true)
 	}
-}
-
-// goOnAfter has reads begin at the end of what the job has had. An offset that is at neither end of that may be where another
-// command has got to. It then stays, unless the job takes bytes beyond it.
-func (f *inputFile) goOnAfter(had *message.Extent) {
-	end := had.Source.Offset + had.Length
-	if found := f.offset(); found != had.Source.Offset && found != end {
-		f.cursor = io.NewSectionReader(f.file, 0, math.MaxInt64)
-	}
-	_, _ = f.cursor.Seek(end, io.SeekStart)
 }
 
 // checkBeginning fails if a file no longer begins with what the job has had of it.

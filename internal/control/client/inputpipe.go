@@ -24,11 +24,20 @@ const (
 	bulkInput = 64 << 10
 )
 
-var errSharedInput = errors.New("another program read the job's input at the same moment as the job, so both may have got the same bytes: " +
+var errSharedInput = errors.New("another program read the job's input at the same moment as the job, so both may have got the same bytes, or neither: " +
 	"do not trust what they made, and give each an input of its own")
 
 var errLostPlace = errors.New("the pipe's bytes repeat, and the job's last client was killed just as it read from it, or left no note in this $TMPDIR, " +
 	"so the job may have missed some: do not trust what it made")
+
+// A doubt is why a job's input cannot be trusted. The greater is the graver.
+type doubt uint8
+
+const (
+	noDoubt      doubt = iota
+	guessedPlace       // in what earlier clients sent
+	sharedBytes        // the job has read what another program took, or snatched bytes have gone with a link
+)
 
 // An inputPipe sends a stdin that is a pipe or a stream socket. It sends ahead what waits there, and consumes only what the
 // job has read, so the rest is left to the next command.
@@ -45,14 +54,16 @@ type inputPipe struct {
 	ahead               []byte
 	// inherited is what earlier clients sent ahead, until this one has found its place in that.
 	inherited *message.Lookahead
+	// claim is yet to be answered. snatched is what was consumed for one in the place of the bytes that it meant, and is sent next.
+	claim     *message.Claim
+	snatched  []byte
 	checkedAt time.Time
 	yieldedAt time.Time // when it last gave up its turn
 	recalling bool
-	// stale says that the pipe no longer begins with ahead, and shared that the job has read some of that all the same.
-	stale, shared bool
-	unsure        bool // of its place in what earlier clients sent
-	some          bool // the pipe has had bytes for the job
-	over          bool
+	stale     bool // the pipe no longer begins with ahead
+	doubt     doubt
+	some      bool // the pipe has had bytes for the job
+	over      bool
 }
 
 func (p *inputPipe) run(ctx context.Context) {
@@ -88,12 +99,14 @@ func (p *inputPipe) change(do func()) {
 
 // step does what can be done now, and returns how soon it must be called again, or 0 if only news calls for that.
 func (p *inputPipe) step(ctx context.Context) time.Duration {
+	p.answerClaim(ctx)
 	room := p.in.update(ctx, func() {})
 	if p.inherited != nil || room > 0 && !p.recalling {
 		if len(p.ahead) == 0 && (time.Since(p.yieldedAt) < 2*turnRetry || !p.peeker.takeTurn()) {
 			return 1 + rand.N(turnRetry)
 		}
 		p.findPlace()
+		p.answerClaim(ctx)
 		p.sendAhead(ctx, room)
 	}
 	if len(p.ahead) == 0 {
@@ -114,6 +127,12 @@ func (p *inputPipe) sendAhead(ctx context.Context, room int) {
 		if p.stale {
 			return
 		}
+		if size := min(room, len(p.snatched)); size > 0 {
+			room = p.send(ctx, p.snatched[:size])
+			p.position, p.snatched = p.position+int64(size), p.snatched[size:]
+			p.bookmark.put(place{p.position, p.position})
+			continue
+		}
 		data, err := p.peeker.peek(len(p.ahead), min(room, inputChunk))
 		switch {
 		case err == syscall.EINTR:
@@ -127,12 +146,48 @@ func (p *inputPipe) sendAhead(ctx context.Context, room int) {
 			return
 		}
 		p.bookmark.begin(p.position)
-		p.ahead, p.some, p.confirmed = append(p.ahead, data...), true, p.position
-		room = p.in.update(ctx, func() {
-			p.in.recent, p.in.consumed = append(p.in.recent, data...), p.position
-			p.in.ended, p.in.endSent = false, false // a FIFO may get a new writer
-		})
+		p.ahead, room = append(p.ahead, data...), p.send(ctx, data)
 	}
+}
+
+// send returns the credit that is left.
+func (p *inputPipe) send(ctx context.Context, data []byte) (room int) {
+	p.some, p.confirmed = true, p.position
+	return p.in.update(ctx, func() {
+		p.in.recent, p.in.consumed = append(p.in.recent, data...), p.position
+		p.in.ended, p.in.endSent = false, false // a FIFO may get a new writer
+	})
+}
+
+// answerClaim consumes the bytes that the job is about to read. If the pipe no longer begins with them, all are recalled.
+func (p *inputPipe) answerClaim(ctx context.Context) {
+	if p.claim == nil || p.inherited != nil {
+		return
+	}
+	position := p.claim.Position
+	p.claim = nil
+	p.compareHead()
+	if size := int(min(position-p.position, int64(len(p.ahead)))); size > 0 && !p.stale {
+		p.bookmark.put(place{p.position, position})
+		data, _ := p.peeker.consume(size) // sendAhead meets any error again
+		if p.stale = !bytes.Equal(data, p.ahead[:size]); p.stale {
+			p.snatched = append(p.snatched, data...)
+		} else {
+			p.advance(size)
+		}
+	}
+	if p.stale {
+		p.check(ctx)
+	} else if p.position == position {
+		p.confirmed = position
+	}
+	p.in.tell(ctx, message.Claimed{Position: position, Granted: p.position >= position})
+}
+
+func (p *inputPipe) recall(ctx context.Context) {
+	p.recalling = true
+	p.in.dropUnsent()
+	p.in.tell(ctx, message.RecallInput{Consumed: p.position, Contended: p.stale})
 }
 
 // compareHead notices that another program has read from the pipe.
@@ -153,9 +208,7 @@ func (p *inputPipe) check(ctx context.Context) {
 	}
 	p.compareHead()
 	if len(p.ahead) > 0 && !p.recalling && (p.stale || p.peeker.lockedByAnother(waiterByte)) {
-		p.recalling = true
-		p.in.dropUnsent()
-		p.in.tell(ctx, message.RecallInput{})
+		p.recall(ctx)
 	}
 }
 
@@ -167,7 +220,8 @@ func (p *inputPipe) findPlace() {
 	}
 	p.inherited = nil
 	p.peeker.widen() // as the earlier client may have
-	left, noted := p.bookmark.get()
+	last, noted := p.bookmark.get()
+	left := last.Place
 	for i, mark := range earlier.Marks {
 		if mark.Position < left.From {
 			continue
@@ -179,8 +233,10 @@ func (p *inputPipe) findPlace() {
 		data, _ := p.peeker.peek(0, size) // sendAhead meets any error again
 		if len(data) == size && bytes.HasPrefix(data, mark.Sample) {
 			p.position, p.ahead, p.some = mark.Position, bytes.Clone(data), true
-			p.unsure = mark.Position < left.To && p.fitsLater(earlier, left.To) ||
-				!noted && slices.ContainsFunc(earlier.Marks[i+1:], func(m message.Mark) bool { return p.fitsLater(earlier, m.Position) })
+			if mark.Position < left.To && p.fitsLater(earlier, left.To) ||
+				!noted && slices.ContainsFunc(earlier.Marks[i+1:], func(m message.Mark) bool { return p.fitsLater(earlier, m.Position) }) {
+				p.raise(guessedPlace)
+			}
 			break
 		}
 	}
@@ -209,9 +265,23 @@ func (p *inputPipe) consumeTo(position int64) {
 		p.stale = err != nil && err != syscall.EINTR || !bytes.HasPrefix(rest, data)
 		rest = rest[len(data):]
 	}
-	p.position, p.ahead, p.shared = p.position+int64(size), p.ahead[size:], p.shared || p.stale
-	p.bookmark.put(place{p.position, p.position})
+	if p.stale {
+		p.raise(sharedBytes)
+	}
+	p.advance(size)
 	p.stale = p.stale && len(p.ahead) > 0
+}
+
+// raise comes before the bookmark moves on, since the next client takes that for certain.
+func (p *inputPipe) raise(d doubt) {
+	p.doubt = max(p.doubt, d)
+	p.bookmark.putDoubt(p.doubt)
+}
+
+// advance follows the consuming of so much of ahead.
+func (p *inputPipe) advance(size int) {
+	p.position, p.ahead = p.position+int64(size), p.ahead[size:]
+	p.bookmark.put(place{p.position, p.position})
 	if p.position >= bulkInput {
 		p.peeker.widen()
 	}
@@ -223,6 +293,10 @@ func (p *inputPipe) taken(m message.Taken) {
 		p.consumeTo(m.Position)
 		if m.Recalled {
 			p.ahead, p.recalling, p.stale, p.yieldedAt = nil, false, false, time.Now()
+			if m.Position < p.position {
+				p.raise(sharedBytes)
+				p.position = m.Position
+			}
 			p.peeker.endTurn()
 			p.in.dropCredit()
 		}
@@ -232,12 +306,12 @@ func (p *inputPipe) taken(m message.Taken) {
 // resume makes up for the messages that were lost with a link.
 func (p *inputPipe) resume(ctx context.Context, m message.Attached) {
 	p.change(func() {
+		p.claim = nil
 		p.consumeTo(m.Lookahead.Taken)
 		p.confirmed = m.Lookahead.Marks[0].Position
 		p.in.resume(ctx, m.Input)
 		if p.recalling {
-			p.in.dropUnsent()
-			p.in.tell(ctx, message.RecallInput{})
+			p.recall(ctx)
 		}
 	})
 }
@@ -258,9 +332,9 @@ func (p *inputPipe) failure() error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.shared {
+	if p.doubt == sharedBytes || len(p.snatched) > 0 {
 		return errSharedInput
-	} else if p.unsure {
+	} else if p.doubt == guessedPlace {
 		return errLostPlace
 	}
 	return nil

@@ -182,7 +182,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	}
 	s.start.Closed, s.start.Input = s.job.Closed, describeInput(s.job.Stdin)
 	s.describeOutputs()
-	if !job.Detach && s.start.Input.Pipe != (message.PipeID{}) {
+	if !job.Detach && (s.start.Input.Pipe != message.PipeID{} || s.start.Input.Typed && s.start.Input.Some) {
 		s.start.InputWaits = unreadIn(s.job.Stdin.(*os.File))
 	}
 	if job.Detach && hasEnded(s.job.Stdin) {
@@ -190,6 +190,9 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	}
 	if t := s.job.Terminal; t != nil {
 		s.start.Terminal, s.start.TerminalModes, s.start.StderrApart = &t.Size, t.Modes, t.StderrApart
+		if keyboard, isFile := s.job.Stdin.(*os.File); isFile && job.Emulated != nil {
+			s.start.Emulated.Descriptors = onJobsTerminal(s.start.Emulated.Descriptors, keyboard)
+		}
 		if t.Kind != "" && job.Emulated == nil && !slices.ContainsFunc(job.Env, hasKey("TERM")) {
 			s.start.Env = append(slices.DeleteFunc(s.start.Env, hasKey("TERM")), "TERM="+t.Kind)
 		}

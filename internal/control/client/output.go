@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,7 +34,10 @@ type output struct {
 	paired bool
 	last   message.Stream
 	// ends is where each stream will be when all that is queued has been written.
-	ends     [message.Streams]int64
+	ends [message.Streams]int64
+	// written is how far each has been, and advanced is closed and replaced when that changes.
+	written  [message.Streams]int64
+	advanced chan struct{}
 	finished bool
 	added    chan struct{}
 	told     [message.Streams]int64 // to the kernel, by copy
@@ -43,6 +47,10 @@ type output struct {
 	failure error
 	// kept says that the chip keeps the output for another client if this one cannot write it.
 	kept bool
+
+	// writes counts the steps that are done. A stream stays stuck until it has caught up: see awaitOffset.
+	writes atomic.Int64
+	stuck  [message.Streams]atomic.Bool
 
 	ended atomic.Pointer[message.End] // what the kernel has been told, if anything
 	done  chan struct{}
@@ -62,7 +70,7 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 	if w == nil {
 		w = io.Discard
 	}
-	out := &output{added: make(chan struct{}, 1), done: make(chan struct{}), paired: s.paired, to: w, kept: s.stranger || s.outlivesClient()}
+	out := &output{added: make(chan struct{}, 1), advanced: make(chan struct{}), done: make(chan struct{}), paired: s.paired, to: w, kept: s.stranger || s.outlivesClient()}
 	go func() {
 		defer close(out.done)
 		defer dropLocks(w)
@@ -194,6 +202,7 @@ func (out *output) skip(stream message.Stream, size int64) {
 	defer out.mu.Unlock()
 	out.queuePartial()
 	out.ends[stream] += size
+	nudge(out.added)
 }
 
 // finish says that nothing more will be added. The channel is closed when all has been written, or has failed.
@@ -224,6 +233,7 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 		if err := out.writeBatch(w, batch, steps); err != nil {
 			return err
 		}
+		out.advance(written)
 		// Each message costs the kernel a commit, so credit goes back in lumps.
 		for stream, offset := range written {
 			if owed := offset - out.told[stream]; owed >= message.Window/4 {
@@ -233,6 +243,54 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 		}
 	}
 	return nil
+}
+
+func (out *output) advance(written [message.Streams]int64) {
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	close(out.advanced)
+	out.written, out.advanced = written, make(chan struct{})
+}
+
+// stuckAfter is how long a reader may take nothing before it counts as waiting for the job, as for one of its locks.
+const stuckAfter = time.Second
+
+// awaitOffset returns once so much of a stream has been written to w, or never will be, or its reader is stuck.
+func (out *output) awaitOffset(stream message.Stream, end int64, w io.Writer) {
+	for {
+		out.mu.Lock()
+		written, advanced, writes := out.written[stream], out.advanced, out.writes.Load()
+		out.mu.Unlock()
+		if written >= end {
+			out.stuck[stream].Store(false)
+			return
+		} else if out.stuck[stream].Load() && isFull(w) {
+			return
+		}
+		select {
+		case <-advanced:
+		case <-time.After(stuckAfter):
+			if out.writes.Load() == writes && isFull(w) {
+				out.stuck[stream].Store(true)
+			}
+		case <-out.done:
+			return
+		}
+	}
+}
+
+func isFull(w io.Writer) bool {
+	f, isFile := w.(*os.File)
+	return isFile && pollEvents(int(f.Fd()), unix.POLLOUT, 0) == 0
+}
+
+// confirmOutput answers on the link that asked, since the kernel asks anew on another.
+func (s *session) confirmOutput(ctx context.Context, asker *link, m message.AwaitOutput) {
+	writers := [...]io.Writer{message.Stdout: s.job.Stdout, message.Stderr: s.job.Stderr}
+	for _, stream := range []message.Stream{message.Stdout, message.Stderr} {
+		s.outputs[stream].awaitOffset(stream, m.Ends[stream], writers[stream])
+	}
+	asker.send(ctx, message.OutputWritten{})
 }
 
 func (out *output) writeBatch(w io.Writer, batch []byte, steps []outputStep) (err error) {
@@ -248,6 +306,7 @@ func (out *output) writeBatch(w io.Writer, batch []byte, steps []outputStep) (er
 			err = applyEdit(w, step.edit, batch[step.start:step.end])
 		}
 		done = step.end
+		out.writes.Add(1)
 	}
 	if err == nil {
 		err = writeAll(w, batch[done:])

@@ -171,21 +171,26 @@ func (f *outputFile) edit(e message.Edit, data []byte) error {
 	return os.NewSyscallError("fallocate", unix.Fallocate(fd, modes[e.Kind], position+below, e.Length-below))
 }
 
-// setAttribute leaves alone a file that has more in it than the job's had. As in a folder, no set-id bit reaches the host.
+// setAttribute leaves alone a file that has more in it than the job's had.
 func (f *outputFile) setAttribute(e message.Edit) (err error) {
-	switch name := descriptorPath(f.file); {
-	case f.shift != 0:
-	case e.Kind == message.SetMode:
-		err = f.file.Chmod(os.FileMode(e.Position).Perm())
-	case e.Kind == message.SetAtime:
-		err = os.Chtimes(name, time.Unix(0, e.Position), time.Time{})
-	default:
-		err = os.Chtimes(name, time.Time{}, time.Unix(0, e.Position))
+	if f.shift == 0 {
+		err = setAttribute(f.file, e)
 	}
 	if errors.Is(err, syscall.EPERM) { // a client that attaches may have another user's file, whose bytes must still be written
 		return nil
 	}
 	return err
+}
+
+// setAttribute lets no set-id bit reach the host, as in a folder.
+func setAttribute(file *os.File, e message.Edit) error {
+	switch e.Kind {
+	case message.SetMode:
+		return file.Chmod(os.FileMode(e.Position).Perm())
+	case message.SetAtime:
+		return os.Chtimes(descriptorPath(file), time.Unix(0, e.Position), time.Time{})
+	}
+	return os.Chtimes(descriptorPath(file), time.Time{}, time.Unix(0, e.Position))
 }
 
 func descriptorPath(f *os.File) string { return "/proc/self/fd/" + strconv.Itoa(int(f.Fd())) }

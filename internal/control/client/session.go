@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/kernel/debug"
@@ -41,6 +42,7 @@ type session struct {
 	start     message.Start
 	disk      *store.Disk
 	folders   []*hostFolder
+	remounted mountWatch
 	pathTaken bool     // the job was refused for its JobPath
 	given     []string // the folders' paths as the user gave them
 	reports   folder.Reports
@@ -132,7 +134,7 @@ func (s *session) run(ctx context.Context) error {
 	if s.job.Timeout > 0 {
 		timeout = time.After(s.job.Timeout)
 	}
-	l, err := s.connect(ctx, timeout)
+	l, early, err := s.connect(ctx, timeout)
 	if err != nil {
 		return err
 	}
@@ -142,6 +144,9 @@ func (s *session) run(ctx context.Context) error {
 		s.start.Timeout = int64(max(s.job.Timeout-time.Since(began), time.Nanosecond))
 	}
 	s.askForJob(ctx)
+	for _, sig := range early {
+		s.pass(ctx, sig)
+	}
 	return s.converse(ctx, timeout, nil)
 }
 
@@ -204,23 +209,29 @@ func (a *dialling) abandon() {
 	}
 }
 
-// connect attaches, unless a signal or the timeout comes first.
-func (s *session) connect(ctx context.Context, timeout <-chan time.Time) (link, error) {
+// connect attaches, unless the timeout comes first, or a signal that would kill the job. It returns the others that have come.
+func (s *session) connect(ctx context.Context, timeout <-chan time.Time) (_ link, early []syscall.Signal, _ error) {
 	defer s.job.Waiting("waiting for the chip")()
 	if s.dialling == nil {
 		s.dial(ctx)
 	}
 	defer s.dialling.abandon()
-	select {
-	case d := <-s.dialling.result:
-		return d.link, d.err
-	case <-timeout:
-		s.result.Status = message.TimedOut
-		s.note("timed out after %v before the chip took the job", s.job.Timeout)
-	case sig := <-s.job.Signals:
-		s.result.Status = 128 + int(sig.(syscall.Signal))
+	for {
+		select {
+		case d := <-s.dialling.result:
+			return d.link, early, d.err
+		case <-timeout:
+			s.result.Status = message.TimedOut
+			s.note("timed out after %v before the chip took the job", s.job.Timeout)
+		case sig := <-s.job.Signals:
+			if sig := sig.(syscall.Signal); s.survivesAtFirst(abi.Signal(sig)) {
+				early = append(early, sig)
+				continue
+			}
+			s.result.Status = 128 + int(sig.(syscall.Signal))
+		}
+		return link{}, nil, errOver
 	}
-	return link{}, errOver
 }
 
 // converse returns errOver if all went well. A stranger has had its greeting already.
@@ -408,12 +419,18 @@ func (s *session) handle(ctx context.Context, m any) error {
 		}
 	case message.Taken:
 		s.inputPipe.taken(m)
+	case message.Claim:
+		s.inputPipe.change(func() { s.inputPipe.claim = &m })
+	case message.MoveOffset:
+		s.moveOffset(ctx, m)
 	case message.Fetch:
 		s.link.send(ctx, s.pieceOfInput(ctx, m.Offset, message.PieceSize))
 	case message.Measure:
 		s.measureInput(ctx)
 	case message.InspectOutput:
 		s.inspectOutput(ctx, m)
+	case message.AwaitOutput:
+		go s.confirmOutput(ctx, s.link.Load(), m)
 	case message.DescriptorCall:
 		s.callDescriptor(ctx, m)
 	case message.AwaitsMemory:
@@ -423,7 +440,7 @@ func (s *session) handle(ctx context.Context, m any) error {
 			s.ending = 0
 		}
 	case message.Exited:
-		s.exit(m)
+		s.exit(ctx, m)
 	case message.Data:
 		if m.Stream != message.Files {
 			s.received[m.Stream] += int64(len(m.Bytes))
@@ -467,6 +484,7 @@ func (s *session) showQueued(waits bool) {
 
 // finish takes the job's last word.
 func (s *session) finish(ctx context.Context, m message.Done) error {
+	m.Problems = append(m.Problems, s.missedMounts(m.Borrowed)...)
 	s.result.Counters.Counters, s.lastWords = m.Counters, slices.Concat(m.Notes, m.Problems)
 	if len(m.Problems) > 0 {
 		s.result.Status = message.Failure
@@ -485,15 +503,13 @@ func (s *session) finish(ctx context.Context, m message.Done) error {
 	return errOver
 }
 
-func (s *session) exit(m message.Exited) {
+func (s *session) exit(ctx context.Context, m message.Exited) {
 	if s.exited {
 		return // it is told again after a resumption
 	}
 	s.end = new(m)
 	s.inputPipe.finish(m.Input)
-	if s.inputFile != nil { // now, since the copying of its files may fail
-		s.inputFile.giveBack(m.Input)
-	}
+	s.moveOffset(ctx, message.MoveOffset{Own: m.Input}) // now, since the copying of its files may fail
 	if m.Signal == int(syscall.SIGKILL) && s.killedFor != 0 {
 		m.Signal = int(s.killedFor)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -72,5 +73,17 @@ func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestOnlyASignalThatWouldKillTheJobEndsTheWaitForItsChip(t *testing.T) {
+	signals, chip := make(chan os.Signal, 4), make(chan dialled)
+	s := &session{job: Job{Signals: signals, Waiting: func(string) func() { return func() {} }}, dialling: &dialling{func() { close(chip) }, chip}}
+	s.start.Emulated = &message.Emulated{Blocked: abi.SIGUSR1.Set(), Ignored: []abi.Signal{abi.SIGPIPE}}
+	for _, sig := range []syscall.Signal{syscall.SIGWINCH, syscall.SIGUSR1, syscall.SIGPIPE, syscall.SIGUSR2} {
+		signals <- sig
+	}
+	if _, _, err := s.connect(t.Context(), nil); err != errOver || s.result.Status != 128+int(syscall.SIGUSR2) {
+		t.Errorf("it ends with %v and the status %d", err, s.result.Status)
 	}
 }

@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"syscall"
 	"time"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -22,6 +24,12 @@ const timeoutPrecision = 100 * time.Millisecond
 // asksToEnd reports whether a signal is one by which a user wants a job over.
 func asksToEnd(sig syscall.Signal) bool {
 	return sig == syscall.SIGINT || sig == syscall.SIGQUIT || sig == syscall.SIGTERM || sig == syscall.SIGHUP
+}
+
+// survivesAtFirst reports whether the job's first process begins with a signal ignored or blocked.
+func (s *session) survivesAtFirst(sig abi.Signal) bool {
+	e := s.start.Emulated
+	return sig == abi.SIGWINCH || sig == abi.SIGCHLD || sig == abi.SIGURG || e != nil && (e.Blocked.Has(sig) || slices.Contains(e.Ignored, sig))
 }
 
 // pass sends a signal on as a terminal or kill would have.

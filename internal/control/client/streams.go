@@ -82,17 +82,9 @@ func (s *session) nameInJob(f *os.File) string {
 func (s *session) startInput(ctx context.Context, greeting *message.Attached, sameFile bool) {
 	switch source := describeInput(s.job.Stdin); {
 	case source.Regular:
-		file := s.job.Stdin.(*os.File)
-		s.inputFile = &inputFile{file: file, cursor: file, origin: s.start.Input.Offset, aligned: sameFile}
-		s.inputFile.locks = newFileLocks(s.inputFile.file, os.O_RDONLY)
-		if greeting != nil {
-			s.inputFile.supplied, s.inputFile.inherited = greeting.EarlierInput, greeting.EarlierInput
-			if greeting.Had != nil {
-				s.inputFile.goOnAfter(greeting.Had)
-			}
-		}
+		s.inputFile = newInputFile(s.job.Stdin.(*os.File), s.start.Input, greeting, sameFile)
 		if s.start.SharesInput() {
-			s.descriptors[0], s.inputFile.givenBack = &descriptor{numbers: []int{int(s.inputFile.file.Fd())}}, true
+			s.descriptors[0], s.inputFile.offset = &descriptor{numbers: []int{int(s.inputFile.file.Fd())}}, nil
 			return
 		}
 		go s.input.run(ctx, s.inputFile, false)
@@ -105,6 +97,7 @@ func (s *session) startInput(ctx context.Context, greeting *message.Attached, sa
 		s.inputPipe = &inputPipe{in: s.input, peeker: peeker}
 		if s.outlivesClient() {
 			s.inputPipe.bookmark = newBookmark(s.start.Nonce, source.Pipe)
+			s.inputPipe.doubt = s.inputPipe.bookmark.last.Doubt
 		}
 		if greeting != nil {
 			earlier := greeting.Lookahead

@@ -20,22 +20,7 @@ func FindJob(ctx context.Context, c *chip.Chip, given string) (message.JobID, er
 	if message.CheckJobName(given) != nil {
 		return 0, fmt.Errorf("%q is not the id or the name of a job: see `rookery jobs`", given)
 	}
-	return askOnce[message.JobID](ctx, c, message.FindJob{Name: given})
-}
-
-// askOnce has any kernel answer a request.
-func askOnce[Answer any](ctx context.Context, c *chip.Chip, request any) (none Answer, _ error) {
-	l, err := askAny(ctx, c, request)
-	if err != nil {
-		return none, err
-	}
-	defer l.Close()
-	m, err := l.receive(ctx)
-	if refused, is := m.(message.Refused); is {
-		return none, errors.New(refused.Reason)
-	}
-	answer, _ := m.(Answer)
-	return answer, err
+	return inquire[message.JobID](ctx, c, message.FindJob{Name: given})
 }
 
 // A Log copies a job's output, and leaves the job and its client as they are.
@@ -44,8 +29,8 @@ type Log struct {
 	Stdout, Stderr io.Writer
 	// Missed is told of bytes of a stream that the chip no longer has.
 	Missed func(stream message.Stream, bytes int64)
-	// Blocked is called if the job comes to wait for a client.
-	Blocked func()
+	// Blocked is called if the job or its changes come to wait for a client.
+	Blocked func(message.LogBlocked)
 }
 
 // Copy outlasts any loss of touch with the chip.
@@ -74,7 +59,7 @@ func (log *Log) copyFrom(ctx context.Context, l link) error {
 		case message.Refused:
 			return errors.New(m.Reason)
 		case message.LogBlocked:
-			log.Blocked()
+			log.Blocked(m)
 		case message.LogEnded:
 			log.skipTo(message.Stdout, m.Length[message.Stdout])
 			log.skipTo(message.Stderr, m.Length[message.Stderr])

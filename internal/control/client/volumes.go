@@ -70,11 +70,13 @@ func CreateVolume(ctx context.Context, c *chip.Chip, name string, quota int64) e
 
 // RemoveVolume removes a volume that no job has, with all its files.
 func RemoveVolume(ctx context.Context, c *chip.Chip, name string) error {
-	_, err := askAboutVolumes(ctx, c, message.RemoveVolume{Name: name})
-	return err
+	return remove(ctx, c, message.RemoveVolume{Name: name}, func() (bool, error) {
+		volumes, err := Volumes(ctx, c)
+		return slices.ContainsFunc(volumes, func(v message.Volume) bool { return v.Name == name }), err
+	})
 }
 
 func askAboutVolumes(ctx context.Context, c *chip.Chip, request any) ([]message.Volume, error) {
-	volumes, err := askOnce[message.Volumes](ctx, c, request)
+	volumes, err := inquire[message.Volumes](ctx, c, request)
 	return volumes.List, err
 }

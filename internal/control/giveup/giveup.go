@@ -76,7 +76,7 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 		return s, errors.New("this chip has yet to get the files of one that was given up: give the same --into as then")
 	}
 	again := isFolder(filepath.Join(o.Into, attemptsName)) || hostfile.Exists(filepath.Join(o.Into, unfinishedName))
-	losses, err := findLosses(ctx, c, again)
+	losses, err := o.findLosses(ctx, c, again)
 	if err == nil && !again {
 		err = salvage.CheckFolder(o.Into)
 	}
@@ -105,6 +105,11 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 	if err == nil && saved.LacksRoom {
 		err = fmt.Errorf("%s has no room for some of the files: make room, or give --into a folder on another disk", o.Into)
 	}
+	for _, host := range saved.LeftOut {
+		if err == nil && slices.Contains(losses.Survivors, host) {
+			err = fmt.Errorf("the disks of host %s could not be copied, so nothing has been given up: run this again", c.HostName(host))
+		}
+	}
 	if err == nil {
 		s, err = c.PlanSuccession(losses.Survivors, saved.LastJobID)
 	}
@@ -119,7 +124,7 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 }
 
 // findLosses fails if there are none.
-func findLosses(ctx context.Context, c *chip.Chip, again bool) (chip.Losses, error) {
+func (o Options) findLosses(ctx context.Context, c *chip.Chip, again bool) (chip.Losses, error) {
 	if err := c.CheckUsable(); err != nil && !errors.Is(err, chip.ErrDown) {
 		return chip.Losses{}, err
 	}
@@ -130,7 +135,7 @@ func findLosses(ctx context.Context, c *chip.Chip, again bool) (chip.Losses, err
 	if err := c.Files().CheckImageIsWhole(); err != nil { // which the next chip needs too
 		return chip.Losses{}, err
 	}
-	losses, err := c.FindLosses(ctx, again)
+	losses, err := c.AwaitLosses(ctx, again, o.Say)
 	losses.Refusal = refusal
 	if err == nil && len(losses.Kernels) == 0 {
 		err = fmt.Errorf("no kernel is lost, so there is nothing to give up: see `rookery status %s`", c.Flags())

@@ -59,6 +59,20 @@ func readUnfinished(into string) (s chip.Succession, _ error) {
 	return s, err
 }
 
+// AwaitHosts goes before Run. Hosts go on with one that was interrupted, and until they have founded the next chip there is none to open.
+func AwaitHosts(ctx context.Context, state string, o Options) error {
+	s, _ := readUnfinished(o.Into) // Run tells of an error
+	if state == "" || o.Into == "" || len(s.Next.Description.Hosts) == 0 {
+		return nil
+	}
+	if _, err := chip.Open(state); !errors.Is(err, statedir.ErrNoSuccessor) {
+		return nil
+	}
+	o.Say("waiting for the hosts to found the new chip, which needs them all")
+	_, err := s.AwaitNext(ctx, state)
+	return err
+}
+
 // HasSetAside reports whether a Run into a folder was interrupted after it had moved a chip of one machine out of its state folder.
 func HasSetAside(state, into string) bool {
 	s, err := readUnfinished(into)

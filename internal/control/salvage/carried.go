@@ -69,7 +69,7 @@ const progressDoubt = "`attach` may repeat changes that have been made in the jo
 // addProgress writes into a job's archive how far clients have got with its changes.
 func (w *writer) addProgress(records string) error {
 	doubted := map[string]bool{}
-	find := func(name string, f *archive.Folder) (*archive.Progress, error) {
+	find := func(name message.ProgressKey, f *archive.Folder) (*archive.Progress, error) {
 		home := backup.ProgressHome(name, len(w.remains))
 		if n := w.remains[home]; n != nil {
 			return backup.DecodeProgress(job.StoppedProgress(n, name))

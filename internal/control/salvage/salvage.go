@@ -54,6 +54,8 @@ type Result struct {
 	LastJobID uint64
 	// LacksRoom says that some job's file is lost only for want of room where it was to go.
 	LacksRoom bool
+	// LeftOut are the hosts whose disks were not read, or whose store could not be asked for a file that is lost.
+	LeftOut []int
 }
 
 // Run copies the whole of each job's folder into a folder of its own, under into, which must be empty or missing. Those of any other
@@ -77,7 +79,7 @@ func CopyOut(ctx context.Context, c *chip.Chip, others []string, into string) (r
 	scratch := filepath.Join(into, ".disks")
 	defer os.RemoveAll(scratch)
 	remains, err := c.Remains(ctx, others, scratch)
-	if r.Troubles = remains.Troubles; err != nil {
+	if r.Troubles, r.LeftOut = remains.Troubles, remains.LeftOut; err != nil {
 		return r, err
 	}
 	count := 0
@@ -99,6 +101,10 @@ func CopyOut(ctx context.Context, c *chip.Chip, others []string, into string) (r
 				return r, err
 			}
 		}
+	}
+	for _, host := range remains.Missed() {
+		r.LeftOut = append(r.LeftOut, host)
+		r.Troubles = append(r.Troubles, fmt.Sprintf("host %s went out of reach, and its store may have files that are named as lost: run this again", c.HostName(host)))
 	}
 	r.LacksRoom = slices.ContainsFunc(r.Jobs, func(j Job) bool { return j.lacksRoom })
 	return r, errors.Join(hostfile.SyncDir(into), hostfile.SyncDir(filepath.Dir(into)))

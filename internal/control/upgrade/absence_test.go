@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -80,4 +81,27 @@ func TestTheLastWordsOfAServerReachItsFolder(t *testing.T) {
 	check(t, json.Unmarshal([]byte(now.do("jobs", "--json")), &jobs))
 	now.do("attach", fmt.Sprint(jobs[0].ID))
 	same(t, "the log", read(t, dir+"/log"), "hello, goodbye")
+}
+
+// The last changes before a `down` have been made and not synced.
+func TestFilesThatTheHostHasTakenDoNotComeAgain(t *testing.T) {
+	t.Parallel()
+	for name, binary := range map[string]func(*testing.T) string{"second release": secondVersion, "later release": otherVersion} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, dir := newChip(t, binary(t)), t.TempDir()
+			job := old.detach("--dir", dir, guest(t), "sprinkle")
+			await(t, "the last file", func() bool { data, _ := os.ReadFile(dir + "/file-4"); return string(data) == "whole" })
+			old.do("down")
+			now := old.with(thisVersion(t))
+			now.do("upgrade", "--end-jobs")
+			now.do("up")
+			check(t, shell(`rm "$0"/file-[0-3]`, dir))
+			attach := now.start("attach", job)
+			if err := attach.wait(); !slices.Contains([]int{143, 137}, attach.cmd.ProcessState.ExitCode()) { // a job that is slow to end is killed
+				t.Fatalf("attach ended with %v", err)
+			}
+			same(t, "the folder", describeFolder(t, dir), "file-4 -rw-r--r-- whole\n")
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/replication/instance"
 )
 
 func newBackup(t *testing.T, text string) string {
@@ -116,6 +118,45 @@ func TestARevokedKeyStaysRevoked(t *testing.T) {
 	f.serve(binary, 0, 2)
 	founder.says("the user ann is left out")
 	onlyBob()
+}
+
+// So it is after a restore, until a host that has the record has told the kernels.
+func TestAHostRefusesAKeyThatOnlyAnotherHasRecorded(t *testing.T) {
+	t.Parallel()
+	f, binary := newFleet(t, 3), thisVersion(t)
+	f.serve(binary, 0, 1, 2)
+	admin, key := f.sites[0], f.file+".ann"
+	admin.do("user add", "ann", key)
+	text, err := os.ReadFile(key)
+	check(t, err)
+	check(t, shell(`mkdir -p "$0"; touch "$0/$1"`, filepath.Join(admin.home, "revoked"), fmt.Sprintf("%x", instance.UserOf(text).PublicKey)))
+	c, err := chip.Open(admin.state)
+	check(t, err)
+	start(t, newSite(t, binary).bare("exec", "--connect", c.Hosts[2].Address, "--key", key, "true")).ends(125, "revoked")
+}
+
+func TestAnUnreadableRecordRevokesNobody(t *testing.T) {
+	t.Parallel()
+	f, binary, file := newFleet(t, 3), thisVersion(t), filepath.Join(t.TempDir(), "backup")
+	hosts, admin, key := f.serve(binary, 0, 1, 2), f.sites[0], f.file+".ann"
+	admin.do("user add", "ann", key)
+	admin.do("user add", "bob", f.file+".bob")
+	admin.do("user revoke", "bob")
+	admin.do("export", file)
+	admin.do("down")
+	allEnd(0, hosts)
+	check(t, shell(`rm -rf "$0/revoked"; ln -s revoked "$0/revoked"`, f.sites[2].home)) // a loop, which not even root can read
+	f.serve(binary, 0, 1, 2)
+	c, err := chip.Open(admin.state)
+	check(t, err)
+	start(t, newSite(t, binary).bare("exec", "--connect", c.Hosts[0].Address, "--key", key, "--via", "2", "true")).ends(0)
+	start(t, newSite(t, binary).bare("exec", "--connect", c.Hosts[2].Address, "--key", f.file+".bob", "true")).ends(125, "revoked")
+
+	restored := newSite(t, binary)
+	restored.do("up", "--kernels", "1")
+	restored.do("down")
+	check(t, shell(`rm -r "$0"; ln -s revoked "$1/revoked"`, restored.state, restored.home))
+	restored.start("up", "--from", file, "--host-memory", "1GiB").ends(125, "revoked keys cannot be read")
 }
 
 // A service gives the same flags for ever.

@@ -220,6 +220,13 @@ func (*oldChip) ReadView(context.Context, message.JobID, []string, archive.Sink)
 	return backup.Flaws{}, nil
 }
 
+// StampView implements backup.Source.
+func (*oldChip) StampView(context.Context, message.JobID) (backup.Stamps, error) { return nil, nil }
+
+// ReadBacklog and ChangedFolders implement backup.Source. The first release had no live folders.
+func (*oldChip) ReadBacklog(context.Context, message.Mount, archive.Sink) error { return nil }
+func (*oldChip) ChangedFolders() []string                                       { return nil }
+
 // ReadJob implements backup.Source.
 func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
 	a, err := firstwire.Attach(ctx, o.chip.State, int(uint64(id)%uint64(o.chip.Kernels())))

@@ -31,13 +31,14 @@ const (
 	descriptionName = "chip.json"
 	previousName    = statedir.PreviousFolder
 
-	lockName    = "lock"
-	wasUpName   = "was-up"
-	copyName    = "copy"
-	archiveName = "archive"
-	stagedName  = "new"
-	retiredName = "old"
-	decidedName = "decided"
+	lockName       = "lock"
+	wasUpName      = "was-up"
+	incompleteName = "incomplete" // says that the new chip lacks some job's own files
+	copyName       = "copy"
+	archiveName    = "archive"
+	stagedName     = "new"
+	retiredName    = "old"
+	decidedName    = "decided"
 )
 
 // A phase says how far the switch of a folder has got.

@@ -76,11 +76,13 @@ func (s site) hasOddJobs() {
 }
 
 // restored stops a chip, and makes another with the same store from an archive. That must say some words.
-func (s site) restored(file string, words ...string) site {
+func (s site) restored(file string, words ...string) site { return s.restoredWith(0, file, words...) }
+
+func (s site) restoredWith(status int, file string, words ...string) site {
 	s.do("down")
 	next := newSite(s.t, s.binary)
 	next.home = s.home
-	next.start("up", "--from", file, "--host-memory", "1GiB").ends(0, words...)
+	next.start("up", "--from", file, "--host-memory", "1GiB").ends(status, words...)
 	return next
 }
 
@@ -88,7 +90,7 @@ func TestOddJobsGoThroughBackups(t *testing.T) {
 	t.Parallel()
 	s, file := withOddJobs(t, thisVersion(t)), filepath.Join(t.TempDir(), "backup")
 	s.detach("--name", "deep", guest(t), "steps", "make f", "dig")
-	s.start("export", file).ends(0, "/host.rookery", "/job.rookery", "too long")
+	s.start("export", file).ends(3, "/host.rookery", "/job.rookery", "too long")
 	s = s.restored(file, "the volume e")
 	s.hasOddJobs()
 	s.hasFile("deep:f", "f")
@@ -101,7 +103,7 @@ func TestOddJobsGoThroughBackups(t *testing.T) {
 func TestOddJobsGoThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
 	s := withOddJobs(t, secondVersion(t)).with(thisVersion(t))
-	s.start("upgrade").ends(0, "/job.rookery", "/host is left out")
+	s.start("upgrade").ends(3, "/job.rookery", "/host is left out", "alone has the files")
 	s.hasOddJobs()
 }
 
@@ -118,7 +120,7 @@ func TestAJobWhoseFilesCannotBeMadeCostsNoOther(t *testing.T) {
 	check(t, r.CopyTo(spoiler{w}))
 	check(t, w.Close())
 	check(t, os.WriteFile(file, []byte(spoilt.String()), 0o600))
-	s = s.restored(file, "its own files are left out")
+	s = s.restoredWith(3, file, "its own files are left out")
 	s.hasFile("sound:f", "f")
 	s.start("cp", "spoilt:f", t.TempDir()).ends(125, "no files of it")
 	s.do("attach", "spoilt")

@@ -32,6 +32,9 @@ import (
 //
 // It is also the backup.Source for release.First, which has no export.
 type oldChip struct {
+	// incomplete says that its export has left out some of a job's own files.
+	incomplete bool
+
 	path string // of the binary
 	chip *chip.Chip
 	// bareImage is an empty folder, for the jobs that read a chip of release.Second.
@@ -162,7 +165,11 @@ func (o *oldChip) runExport(ctx context.Context, path string, endJobs bool, say 
 	for lines := bufio.NewScanner(stderr); lines.Scan(); {
 		say(strings.TrimPrefix(lines.Text(), "rookery: "))
 	}
-	return cmd.Wait()
+	err = cmd.Wait()
+	if o.incomplete = cmd.ProcessState.ExitCode() == backup.IncompleteStatus; o.incomplete {
+		return nil
+	}
+	return err
 }
 
 func (o *oldChip) Chip() *chip.Chip { return o.chip }

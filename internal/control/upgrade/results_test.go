@@ -20,6 +20,7 @@ func newProject(t *testing.T) (dir, data string) {
 	check(t, shell(`umask 022; mkdir -p "$0/tree/sub" "$0/becomes-file"; cd "$0"; touch was-empty; ln -s edited link
 		for f in edited contested emptied removed removed-but-edited renamed script becomes-dir untouched tree/sub/f becomes-file/f; do printf given >$f; done
 		find . -exec touch -hd @1500000000 {} +`, dir))
+	t.Cleanup(func() { check(t, shell(`chmod -R u+w "$0"`, filepath.Dir(dir))) }) // or what jobs make could not be removed
 	return dir, t.TempDir()
 }
 
@@ -74,7 +75,6 @@ func checkBuilt(t *testing.T, dir, data string) {
 	t.Helper()
 	same(t, "the folder", without(describeFolder(t, dir), "log "), builtProject)
 	same(t, "the mount", describeFolder(t, data), "out -rw-r--r-- in the mount\n")
-	check(t, os.Chmod(dir+"/becomes-dir/sub", 0o755)) // or it could not be removed
 	var made, sparse unix.Stat_t
 	check(t, unix.Stat(dir+"/new", &made))
 	check(t, unix.Stat(dir+"/sparse", &sparse))

@@ -49,7 +49,7 @@ type amender struct {
 func (o *oldChip) exportSecond(ctx context.Context, path string, endJobs bool, say func(string)) error {
 	o.bareImage = filepath.Join(filepath.Dir(path), "no-image")
 	var volumes []message.Volume
-	if err := errors.Join(os.MkdirAll(o.bareImage, 0o755), o.run(ctx, &volumes, "volume list", "--json")); err != nil {
+	if err := errors.Join(os.MkdirAll(o.bareImage, 0o700), os.Chmod(o.bareImage, 0o755), o.run(ctx, &volumes, "volume list", "--json")); err != nil {
 		return err
 	}
 	tops, err := o.visitVolumes(ctx, volumes)
@@ -189,8 +189,8 @@ type secondProgress struct {
 }
 
 // findProgress finds that of clients which used this state folder, and found the job's folder where it had been.
-func (o *oldChip) findProgress(name string, f *archive.Folder) (*archive.Progress, error) {
-	text, err := os.ReadFile(filepath.Join(o.chip.State, "collected", image.Sum(fmt.Appendf(nil, "%s in %s", name, f.HostPath)).String()))
+func (o *oldChip) findProgress(key message.ProgressKey, f *archive.Folder) (*archive.Progress, error) {
+	text, err := os.ReadFile(filepath.Join(o.chip.State, "collected", image.Sum(fmt.Appendf(nil, "%s in %s", key.Name, f.HostPath)).String()))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -184,6 +184,14 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 			maps.Copy(points, trees[i].Mounts)
 		}
 		view.MoveMounts(start.findMounts(points, a.tops), start.Var)
+		for point, top := range points {
+			if top == (chipfiles.FileID{}) && !slices.Contains(view.Covered(), point) {
+				return fmt.Errorf("it has moved a mount to %s, which is gone, and the old release does not tell which that was", point)
+			}
+		}
+		if err := forgetRemoved(p, &view); err != nil {
+			return err
+		}
 		own, err = backup.BeginView(a.to, view, a.used)
 		for i := 0; i < len(trees) && err == nil; i++ {
 			var base *image.Tree
@@ -192,6 +200,7 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 			}
 			_, hasHost := trees[i].Mounts["/host"]
 			if _, hadHost := base.Find("host"); hasHost && !hadHost {
+				o.incomplete = true
 				own.Notes = append(own.Notes, "its own /host is left out, since the old release's `cp` cannot see that")
 			}
 			err = p.ReadOwn(trees[i], base, own)
@@ -205,10 +214,26 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 			a.say(fmt.Sprintf("job %d: %s", id, note))
 		}
 	case ctx.Err() == nil:
+		o.incomplete = true
 		a.say(fmt.Sprintf("job %d: its own files are left out, and only the old chip has them: %v", id, err))
 		return nil
 	}
 	return err
+}
+
+// forgetRemoved looks at each volume whose path leads through no other, and through no folder: those may be stale themselves.
+func forgetRemoved(p *chipfiles.Proxy, view *message.View) error {
+	for _, m := range view.Volumes {
+		if backup.IsCovered(*view, filepath.Dir(m.Guest)) {
+			continue
+		}
+		if removed, err := p.IsRemoved(m.Guest); err != nil {
+			return err
+		} else if removed {
+			view.ForgetVolume(m.Volume)
+		}
+	}
+	return nil
 }
 
 // findMounts tells which of the job's mounts is at each of some points, for View.MoveMounts. tops are as visitVolumes gives them.

@@ -9,6 +9,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
 	"rookery/internal/release"
+	"rookery/internal/storage/hostfile"
 )
 
 // Options describes an upgrade.
@@ -130,6 +132,11 @@ func (h *host) lead(ctx context.Context, abort context.CancelCauseFunc) (err err
 	if err := h.fill(ctx, contents); err != nil {
 		return err
 	}
+	if h.copy.incomplete || contents.Incomplete() { // the run that concludes may be another
+		if err := hostfile.Write(h.work(incompleteName), nil); err != nil {
+			return err
+		}
+	}
 	if err := t.orderAll(ctx, order{Do: stopNew}); err != nil {
 		return err
 	}
@@ -160,11 +167,10 @@ func (h *host) fill(ctx context.Context, contents *backup.File) error {
 
 // giveUp leaves the old chip as it was found, as far as this process can.
 func (h *host) giveUp(ctx context.Context, cause error) error {
-	resume := "up"
+	stands := fmt.Sprintf("resume it with `%s up --state %s`", h.old.path, h.dir)
 	if h.manyHosts() {
-		resume = "host"
+		stands = fmt.Sprintf("resume it with `%s host --state %s` and the other flags that it had, such as --chip", h.old.path, h.dir)
 	}
-	stands := fmt.Sprintf("resume it with `%s %s --state %s`", h.old.path, resume, h.dir)
 	if h.old.isRunning() || h.wasUp() && h.old.run(ctx, nil, "up") == nil {
 		stands = "it is up"
 	}
@@ -176,7 +182,7 @@ func (h *host) giveUp(ctx context.Context, cause error) error {
 
 // finishEarlier is for a folder whose chip is the new one already.
 func (h *host) finishEarlier(ctx context.Context, c *chip.Chip) error {
-	unfinished := h.phase() == committed || h.wasUp()
+	unfinished := h.phase() == committed || h.wasUp() || exists(h.work(incompleteName))
 	if h.phase() == committed {
 		if err := h.moveIn(); err != nil {
 			return err
@@ -208,9 +214,13 @@ func (h *host) conclude(ctx context.Context) error {
 		}
 		next = "it is up"
 	}
-	h.Say(fmt.Sprintf("the chip in %s now has %s: %s. The old one is kept in %s, which you can remove",
-		h.dir, release.Describe(c.Build), next, h.path(previousName)))
-	return h.discardWork()
+	ofOld, outcome := "you can remove", error(nil)
+	if exists(h.work(incompleteName)) {
+		ofOld, outcome = "alone has the files that are left out", backup.ErrIncomplete
+	}
+	h.Say(fmt.Sprintf("the chip in %s now has %s: %s. The old one is kept in %s, which %s",
+		h.dir, release.Describe(c.Build), next, h.path(previousName), ofOld))
+	return cmp.Or(h.discardWork(), outcome)
 }
 
 // Restore makes a chip on this host from an archive, in a folder that has none, and starts it. If it is interrupted,
@@ -263,7 +273,10 @@ func Replace(ctx context.Context, state string, contents *backup.File, opts chip
 		return err
 	}
 	step("starting the chip")
-	return errors.Join(f.discardWork(), c.Up(ctx))
+	if err = errors.Join(f.discardWork(), c.Up(ctx)); err == nil && contents.Incomplete() {
+		err = backup.ErrIncomplete
+	}
+	return err
 }
 
 // FinishSwitch completes an upgrade or a restore that was interrupted after its commit. It does nothing to any other folder.

@@ -26,6 +26,12 @@ func eachOldVersion(t *testing.T, test func(t *testing.T, old string, flags ...s
 	})
 }
 
+func TestAStrictUmaskBarsNoUpgrade(t *testing.T) {
+	t.Parallel()
+	old := newChip(t, secondVersion(t))
+	check(t, shell(`umask 077; ROOKERY_HOME="$1" "$0" upgrade --state "$2"`, thisVersion(t), old.home, old.state))
+}
+
 func TestAnUpgradedChipKnowsItsImageAgain(t *testing.T) {
 	t.Parallel()
 	old, dir := newSite(t, secondVersion(t)), t.TempDir()

@@ -71,7 +71,6 @@ type run struct {
 	ending          atomic.Bool // the faults are over: finish the round, and audit
 	objects, values atomic.Int64
 	signal          atomic.Pointer[chan struct{}] // set during an ambush
-	serversSafeFrom atomic.Int64                  // the end of the last fault that can kill a folder's server
 
 	mutex   sync.Mutex
 	history History

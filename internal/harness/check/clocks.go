@@ -85,10 +85,9 @@ func (b *breaker) build(want []string, text string) error {
 	var stdout, stderr strings.Builder
 	stuck := time.AfterFunc(b.Patience, func() { b.fail("a small build did not end in %v", b.Patience) })
 	defer stuck.Stop()
-	began := b.now()
 	result, err := client.Run(b.ctx, b.chip, client.Job{Args: append([]string{p.maker}, chain...), Dir: p.dir, Stdout: &stdout, Stderr: &stderr})
 	words := strings.Fields(stdout.String())
-	if err != nil || result.Status != 0 || b.complains(result, began) || len(words) == 0 {
+	if err != nil || result.Status != 0 || len(result.Notes) > 0 || len(words) == 0 {
 		return fmt.Errorf("it ended with %s", describeEnd(result, err, stderr.String()))
 	}
 	nanoseconds, err := strconv.ParseInt(words[0], 10, 64)

@@ -30,7 +30,7 @@ func (r *run) desert(random *rand.Rand, folder string) {
 			r.fail("a lasting job did not start: %s", describeEnd(result, err, ""))
 		}
 		r.exitIfOver()
-		job := &desertedJob{run: r, id: result.ID, folder: folder, began: r.now()}
+		job := &desertedJob{run: r, id: result.ID, folder: folder}
 		for range 1 + random.IntN(mostDropped) {
 			job.attach(true)
 			r.sleep(time.Duration(random.Int64N(int64(rest))))
@@ -46,7 +46,6 @@ func (r *run) desert(random *rand.Rand, folder string) {
 type desertedJob struct {
 	run    *run
 	id     message.JobID
-	began  time.Duration
 	sent   int    // requests
 	output []byte // the most that a client has had
 	folder string // of the host, or ""
@@ -102,7 +101,7 @@ func (j *desertedJob) attach(drop bool) {
 	j.run.exitIfOver()
 	got := out.take()
 	switch {
-	case drop && ctx.Err() == nil, !drop && (err != nil || result.Status != 0 || j.run.complains(result, j.began)):
+	case drop && ctx.Err() == nil, !drop && (err != nil || result.Status != 0 || len(result.Notes) > 0):
 		j.run.fail("lasting job %d, attached again, ended: %s", j.id, describeEnd(result, err, stderr.String()))
 	case !bytes.HasPrefix(got, j.output):
 		j.run.fail("lasting job %d gave a client other output than the one before", j.id)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -35,9 +34,6 @@ type breaker struct {
 // FaultKinds lists the faults, by the names that Options.Faults takes.
 var FaultKinds = []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew", "kill-server", "pause-server", "power"}
 
-// fatalToServers lists the faults in which a folder's server may die, or be replaced.
-var fatalToServers = slices.Concat(HostFaultKinds, []string{"kill-server", "pause-server", "kill-all", "down", "power"})
-
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
 	do := map[string]func(){
@@ -58,15 +54,8 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 		for _, i := range b.random.Perm(len(kinds)) {
 			if first || b.now() < until {
 				b.rest(300, 1500)
-				endsServers := slices.Contains(fatalToServers, kinds[i])
-				if endsServers {
-					b.serversSafeFrom.Store(math.MaxInt64)
-				}
 				do[kinds[i]]()
 				b.recover()
-				if endsServers {
-					b.serversSafeFrom.Store(int64(b.now()))
-				}
 				b.weigh()
 			}
 		}

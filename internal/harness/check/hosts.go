@@ -63,19 +63,24 @@ func (b *breaker) awaitChange(version int) {
 }
 
 // processesOn lists a host's own process, and then those of its instances.
-func (b *breaker) processesOn(host int) []int {
+// Each is held by a descriptor, so that no signal goes to a stranger that has since been given its pid.
+func (b *breaker) processesOn(host int) (processes []*os.Process) {
 	ids, pids := b.instancesOn(host), []int{b.rack.processes[host].Process.Pid}
 	for _, in := range b.chip.Status(b.ctx).All() {
 		if slices.Contains(ids, in.ID) && in.PID != 0 {
 			pids = append(pids, in.PID)
 		}
 	}
-	return pids
+	for _, pid := range pids {
+		p, _ := os.FindProcess(pid) // it cannot fail on Linux
+		processes = append(processes, p)
+	}
+	return processes
 }
 
-func signalAll(pids []int, sig syscall.Signal) {
-	for _, pid := range slices.Backward(pids) {
-		_ = syscall.Kill(pid, sig) // it may have died
+func signalAll(processes []*os.Process, sig syscall.Signal) {
+	for _, p := range slices.Backward(processes) {
+		_ = p.Signal(sig) // it may have died
 	}
 }
 
@@ -144,7 +149,7 @@ func (b *breaker) lateHost() {
 	hosts := b.otherHosts()
 	ids := b.instancesOn(hosts...)
 	f := Fault{Kind: "late-host", What: "cut off " + describeHosts(hosts)}
-	var frozen []int
+	var frozen []*os.Process
 	if b.random.IntN(2) == 0 {
 		f.What = "freeze " + describeHosts(hosts)
 		for _, host := range hosts {

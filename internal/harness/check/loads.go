@@ -2,14 +2,12 @@ package check
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"rookery/internal/control/client"
 	"rookery/internal/harness/bench"
-	"rookery/internal/kernel/fs/foldermsg"
 )
 
 // A Round is one run of a background workload.
@@ -40,15 +38,6 @@ func (r *run) prepareLoads(ctx context.Context) error {
 	return nil
 }
 
-// complains reports whether a job has any note but the one that a server's death in a change of names must give. That one too is
-// a complaint if no server can have died since the job began. A chip that is Running has faults that the run does not know.
-func (r *run) complains(result client.Result, began time.Duration) bool {
-	excused := r.Running != nil || time.Duration(r.serversSafeFrom.Load()) > began
-	return slices.ContainsFunc(result.Notes, func(note string) bool {
-		return !excused || !strings.HasSuffix(note, foldermsg.Undecided) || strings.Contains(note, "; ")
-	})
-}
-
 // repeat runs rounds until the faults are over, and at least one.
 func (r *run) repeat(load background) {
 	for first := true; first || !r.ending.Load(); first = false {
@@ -62,7 +51,7 @@ func (r *run) repeat(load background) {
 		}
 		result, err := client.Run(r.ctx, r.chip, job)
 		r.exitIfOver()
-		if round.End = r.now(); err != nil || result.Status != 0 || r.complains(result, round.Start) {
+		if round.End = r.now(); err != nil || result.Status != 0 || len(result.Notes) > 0 {
 			round.Wrong = describeEnd(result, err, stderr.String())
 		} else if round.Done, err = next.Judge(stdout.String()); err != nil {
 			round.Wrong = err.Error()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,7 +122,7 @@ func (r *Report) noteStall(f Fault, a Agent, c *Call) {
 	}
 }
 
-// leaveEvidence writes violations.txt, history.txt, status.json, and a copy of the chip's state folder.
+// leaveEvidence writes violations.txt, history.txt, status.json, what any hosts have said, and a copy of the chip's state folder.
 func (r *run) leaveEvidence(dir string, found []Violation, status chip.Status) error {
 	h := &r.history
 	write := func(name string, fill func(io.Writer)) error {
@@ -139,6 +140,9 @@ func (r *run) leaveEvidence(dir string, found []Violation, status chip.Status) e
 		write("history.txt", func(w io.Writer) { h.list(w, h.Calls, h.Faults, nil) }),
 		write("status.json", func(w io.Writer) { _ = json.NewEncoder(w).Encode(status) }), // Flush tells
 	)
+	if r.rack != nil {
+		err = errors.Join(err, write("hosts.txt", r.rack.quote))
+	}
 	if r.Running != nil { // it is not ours to stop
 		return err
 	}
@@ -178,5 +182,16 @@ func (h *History) list(w io.Writer, calls []*Call, faults []Fault, culprit *Call
 		}
 		fmt.Fprintln(w, mark, h.describe(calls[0]))
 		calls = calls[1:]
+	}
+}
+
+// quote writes the logs of all hosts and of their processes.
+func (r *rack) quote(w io.Writer) {
+	for _, pattern := range []string{"*.log", "*/state/processes/*.log"} {
+		logs, _ := fs.Glob(os.DirFS(r.dir), pattern)
+		for _, log := range logs {
+			said, _ := os.ReadFile(filepath.Join(r.dir, log))
+			fmt.Fprintf(w, "== %s\n%s", log, said)
+		}
 	}
 }

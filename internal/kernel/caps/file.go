@@ -55,6 +55,8 @@ type Call struct {
 	Hold bool
 	// Tentative tells a stream that a splice reads it, and may put the bytes back.
 	Tentative bool
+	// ForCopy tells Stat that it is a StatForCopy.
+	ForCopy bool
 	// Limit bounds a write to a regular file.
 	Limit SizeLimit
 	// Series is for an Excluder.
@@ -135,6 +137,12 @@ type Distant interface {
 type HostShared interface {
 	// SeekOnHost is one lseek there. Asking for the offset and then setting it would take back what others had done between.
 	SeekOnHost(t *node.Task, c *Call, offset int64, whence int) (int64, error)
+}
+
+// LazilyShared is a HostShared file that goes on while the host is out of reach. A call that cannot wait moves its offset on the chip.
+type LazilyShared interface {
+	// OffsetMoved tells of that.
+	OffsetMoved(n *node.Node, offset int64)
 }
 
 // Directory is a File that refuses even a read of no bytes, with EISDIR.

@@ -192,7 +192,7 @@ func (p PutBack) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, abi.EFAULT
 	}
 	if count := int64(len(p.Bytes)); d.Offset == p.Next && count <= p.Next { // or else a later call has moved it
-		d.Offset -= count
+		d.moveOffset(t.Node, d.Offset-count)
 	}
 	return nil, nil
 }
@@ -335,7 +335,8 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	_, endless := file.(Endless)
 	_, unmoved := d.File().(Unmoved)
 	_, distant := file.(Distant)
-	if _, shared := file.(HostShared); shared { // it must hear of every seek
+	_, lazy := file.(LazilyShared)
+	if _, shared := file.(HostShared); shared && !lazy { // it must hear of every seek
 		distant = false
 	}
 	switch {
@@ -345,10 +346,10 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 		return int64(0), nil
 	case !sized:
 		return nil, abi.ESPIPE
-	case distant && s.Whence == abi.SEEK_CUR && s.Offset == 0: // many programs ask as they start, and must not wait for a reader
-		return d.Offset, nil
+	case distant && s.Whence == abi.SEEK_CUR && s.Offset == 0 && d.Position.Busy() && !d.Position.Queued(t):
+		return d.Offset, nil // many programs ask as they start, and must not wait for a reader
 	case distant && s.EndsCopy:
-		d.Offset = s.Offset
+		d.moveOffset(t.Node, s.Offset)
 		return d.Offset, nil
 	}
 	if err := d.takeOffset(t, abi.ERESTARTNOINTR); err != nil {
@@ -367,6 +368,13 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	}
 	d.Offset = offset
 	return offset, nil
+}
+
+func (d *Description) moveOffset(n *node.Node, offset int64) {
+	d.Offset = offset
+	if file, lazy := d.File().(LazilyShared); lazy && !d.Cap.Derived {
+		file.OffsetMoved(n, offset)
+	}
 }
 
 func (s *Seek) target(t *node.Task, d *Description, file Sized) (int64, error) {

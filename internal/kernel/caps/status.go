@@ -11,6 +11,9 @@ func init() { codec.Register((*Stat)(nil), Describe{}, Status{}, SetFlags{}, (*U
 // Stat is the Operation of fstat. Its answer is an abi.Stat.
 type Stat struct{ call Call }
 
+// StatForCopy is Stat for a call that goes on to read or write the file, and shows the guest nothing of the answer.
+func StatForCopy() *Stat { return &Stat{Call{ForCopy: true}} }
+
 // Apply implements Operation.
 func (s *Stat) Apply(t *node.Task, d *Description) (any, error) { return d.File().Stat(t, &s.call) }
 

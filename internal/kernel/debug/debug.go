@@ -59,6 +59,8 @@ type Request struct {
 	Watchpoints []riscv.Watchpoint
 	// Follows, in a Resume, has the process halt at each fork and exec. Otherwise those leave the debugger behind.
 	Follows bool
+	// Heard, in a Resume, is the last Serial that the client has had of the process. If a later one is on its way, the process stays halted.
+	Heard uint32
 }
 
 // Answer is to a Request.
@@ -76,6 +78,8 @@ type Answer struct {
 type Halted struct {
 	PID, TID int32
 	Event    Event
+	// Serial counts the process's forks, execs and ends of vforks, since it got this debugger. It is 0 for other events.
+	Serial uint32
 	// Signal is 0 if the only thread that was resumed has ended. TID is then any other.
 	Signal int
 	// Watched is set if the thread is about to touch that address, which has a watchpoint.

@@ -33,8 +33,9 @@ const (
 	wantAttributes
 	wantFetched // the attributes, of a file whose bytes are on the chip
 	wantContent
-	wantTimes   // the attributes, with times that are up to date
-	wantProgram // the attributes, or ETXTBSY if it is open for writing
+	wantTimes     // the attributes, with times that are up to date
+	wantProgram   // the attributes, or ETXTBSY if it is open for writing
+	wantAsForRead // the attributes, with no wait for a host that never rests
 )
 
 // metBy reports whether a call can go by attributes that it has found without asking.
@@ -56,7 +57,7 @@ func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
 		return a, true
 	case f.Inode.Home == n.ID:
 		if in := s.inodes.Look(f.Inode); in != nil {
-			return in.Attributes, in.directory == nil || len(in.directory.changing) == 0
+			return in.Attributes, (in.directory == nil || len(in.directory.changing) == 0) && !in.isRestless()
 		}
 		if f.inBase() && s.job(n, f.Volume) != nil {
 			return treeAttributes(s.tree(n, f.Volume), f.Ref), true
@@ -152,11 +153,13 @@ type fetchAttributes struct {
 	// Stretch asks that those bytes be part of the grant.
 	Stretch bool
 
+	begun     bool
 	polls     node.Round
 	lull      node.Lull
 	collected bool
 	stores    node.Ask
 	census    *census
+	check     node.Ask
 	fetch     node.Ask
 	// fetched says that a request which needs no bytes has waited for them once.
 	fetched bool
@@ -170,6 +173,12 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		}
 		r.fetch = node.Ask{}
 	}
+	if in := s.inodes.Look(r.File.Inode); r.check.Begun() || !r.begun && in != nil && in.isRestless() {
+		if err := r.check.Do(t, r.File.Volume.Anchor, &checkRestless{File: r.File, ForRead: r.Size > 0 || r.Want == wantAsForRead}); err != nil {
+			return nil, err
+		}
+	}
+	r.begun = true
 	in, err := s.inode(n, r.File)
 	if err != nil {
 		return nil, err
@@ -204,7 +213,7 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		}
 	}
 	var data []byte
-	if r.Want != wantContent || !in.isSmall() || t.From == n.ID {
+	if r.Want != wantContent || !in.isSmall() || !in.mayGrant(t) { // or else the grant has all its bytes
 		if data, err = s.readHere(t, &in.Attributes, in, r.Offset, r.Size); err == node.ErrWait {
 			return nil, err
 		}
@@ -233,8 +242,7 @@ func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	if r.inBase() && in.hasObject() && in.isProgram() {
 		in.shownTo.Add(t.From)
 	}
-	d := in.directory
-	if t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Date()-d.stamped >= calmDirectory) {
+	if in.mayGrant(t) {
 		in.line.Add(t.From)
 		g.Inode = r.Inode
 		if w == wantContent && in.isSmall() {
@@ -245,6 +253,12 @@ func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 		}
 	}
 	return g
+}
+
+// mayGrant reports whether the asker can keep the attributes that it is told.
+func (in *inode) mayGrant(t *node.Task) bool {
+	d := in.directory
+	return t.From != t.Node.ID && !in.isRestless() && (d == nil || len(d.changing) == 0 && t.Node.Date()-d.stamped >= calmDirectory)
 }
 
 // volunteerAttributes grants a file's attributes unasked, if it can be done in this step.
@@ -260,7 +274,7 @@ func (s *state) grantable(n *node.Node, r Ref) *inode {
 	if r.Inode.Home != n.ID {
 		return nil
 	}
-	if in, err := s.inode(n, r); err == nil && !in.line.Busy() && in.Links > 0 {
+	if in, err := s.inode(n, r); err == nil && !in.line.Busy() && in.Links > 0 && !in.isRestless() {
 		return in
 	}
 	return nil

@@ -122,8 +122,10 @@ type Resize struct {
 	GrowOnly bool
 	// ByName says that the caller does not have the file open for writing yet, and Opens that it is about to.
 	ByName, Opens bool
-	Limit         caps.SizeLimit
-	By            *cred.Credentials
+	// Reads says that it is about to have it open for reading.
+	Reads bool
+	Limit caps.SizeLimit
+	By    *cred.Credentials
 }
 
 func (e Resize) apply(t *node.Task, in *inode) (any, error) {
@@ -270,8 +272,9 @@ type addLinks struct {
 	Count int32
 	// Unmade says that the name which is taken off the count never came to be.
 	Unmade bool
-	// Lost is the name that has been removed, unless that is at the end of a job.
+	// Lost is the name that has been removed, unless that is at the end of a job. File is then the inode's own.
 	Lost Location
+	File node.Name
 }
 
 func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
@@ -291,6 +294,9 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	in.Ctime = t.Node.ChangeTime()
 	if e.Lost != (Location{}) {
 		in.noteTrail(t.Node, e.Lost, Location{})
+		if dir := e.Lost.Dir; in.isOpen() && !dir.isTop() && dir.Volume.Kind != Live {
+			noteLastPlace(t.Node, lastPlace{e.File, dir})
+		}
 	}
 	in.Links += uint32(e.Count)
 	in.lostName = in.lostName || e.Count < 0 && !e.Unmade

@@ -162,6 +162,8 @@ func (s *fakeServer) step() {
 		} else {
 			s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Errno: abi.ESTALE})
 		}
+	case foldermsg.ProbeMode:
+		s.outbox = append(s.outbox, foldermsg.ModeProbed{Question: m.Question})
 	case foldermsg.Probe:
 		s.outbox = append(s.outbox, foldermsg.Probed{Question: m.Question})
 	case foldermsg.Sync:
@@ -328,6 +330,9 @@ func (s *fakeServer) changeNames(m *foldermsg.Change, files *[2]*fakeFile) abi.E
 			s.told[f] = map[string]foldermsg.Stat{}
 		}
 	case foldermsg.Link:
+		if m.File.Path == "" && files[0].links == 0 {
+			return abi.ENOENT
+		}
 		put(&m.To, files[0])
 	case foldermsg.Remove:
 		if len(files[0].names) > 0 {

@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"fmt"
+	"hash/fnv"
 	"slices"
 	"strings"
 
@@ -107,11 +109,21 @@ func (l *Findings) Take(n *node.Node) *Change {
 
 // Outdated returns those of the files that a later survey has not found the same. A new name shows in its directory.
 func (l Findings) Outdated(later Findings) Findings {
-	versionOf := func(f *finding) [3]int64 { return [...]int64{f.Size, f.Mtime, f.Ctime} }
 	now := map[Ref][3]int64{}
 	for _, f := range later.left {
 		now[f.File] = versionOf(f)
 	}
 	l.left = slices.DeleteFunc(slices.Clone(l.left), func(f *finding) bool { return f.Mode == 0 || now[f.File] == versionOf(f) })
 	return l
+}
+
+func versionOf(f *finding) [3]int64 { return [...]int64{f.Size, f.Mtime, f.Ctime} }
+
+// Sum is the same for two surveys of a volume only if nothing has changed between them.
+func (l Findings) Sum() uint64 {
+	sum := fnv.New64a()
+	for _, f := range l.left {
+		fmt.Fprintln(sum, f.Path, versionOf(f))
+	}
+	return sum.Sum64()
 }

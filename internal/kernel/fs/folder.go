@@ -2,6 +2,7 @@ package fs
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"rookery/internal/abi"
@@ -19,7 +20,8 @@ import (
 // The cache is made of ordinary shards and inodes, so other kernels use it by ordinary grants. All its directories are homed at
 // the gateway, and so are the files that came from the host. A regular file that a guest makes is homed where it is made.
 //
-// This file has the gateway's state, and mounts. folder_naming.go says which folder a new job gets. folder_server.go has the conversation with a server, and folder_journal.go the
+// This file has the gateway's state, and mounts. folder_naming.go says which folder a new job gets, and folder_terms.go which server.
+// folder_server.go has the conversation with a server, and folder_journal.go the
 // changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go, folder_sparse.go and folder_ahead.go, brought
 // up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
@@ -69,6 +71,9 @@ type folder struct {
 	// path is the host's for it, as the last job gave that.
 	path   string
 	naming naming
+	// terms are by mount, and offers by server.
+	terms  map[uint32]foldermsg.Terms
+	offers map[machine.Peer]*offer
 
 	// servers are in the order in which they came. The first serves.
 	servers             []machine.Peer
@@ -166,7 +171,7 @@ func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 	f := &folder{
 		name: name, number: g.lastNumber, journal: journal{name: n.Random()},
 		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
-		held: map[node.Name]int{}, holds: map[node.Name]*holder{}, naming: naming{tops: map[machine.Peer]foldermsg.FileID{}},
+		held: map[node.Name]int{}, holds: map[node.Name]*holder{}, terms: map[uint32]foldermsg.Terms{}, offers: map[machine.Peer]*offer{},
 	}
 	top := &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR | 0o700, Links: 2}
 	if f.top = g.recognise(f, top); f.top == (node.Name{}) {
@@ -203,11 +208,20 @@ func (g *gateway) close(n *node.Node, f *folder) {
 	}
 	f.journal.dropThrough(n, f.journal.last)
 	g.forgetFolder(n, f)
+	for _, name := range slices.SortedFunc(maps.Keys(f.held), compareInodes) {
+		if g.endSparing(name) {
+			g.release(n, name)
+		}
+	}
 	g.pump(n)
 }
 
 // A FolderReport is what the user of a job has to be told of one of its folders. See foldermsg.Result.
-type FolderReport struct{ Problems, Notes []string }
+type FolderReport struct {
+	Problems, Notes []string
+	// Borrowed has the tops of the folders that have been served through another mount than the job's own.
+	Borrowed []foldermsg.FileID
+}
 
 // mostReported bounds each of those lists.
 const mostReported = 1000
@@ -231,20 +245,21 @@ func (g *gateway) report(mount uint32, problem, note string) {
 }
 
 // MountFolder returns a volume through which a job sees a live folder, with all that the host has changed until now.
-// It must be given to UnmountFolder. While there is no server it waits, and can be interrupted.
+// It must be given to UnmountFolder. While there is no server it waits, and can be interrupted. EXDEV stands for foldermsg.ErrOtherMounts.
 // program, if it is set, is a clean path from the top of a sparse folder, which the job is likely to look up next.
-func MountFolder(t *node.Task, round *node.Round, name foldermsg.Folder, hostPath, program string, readOnly bool, owner cred.Owner) (Volume, error) {
-	if err := round.AskAll(t, node.Set{node.ID(name.Account.Gateway(t.Node.Kernels()))}, &mountFolder{Folder: name, Path: hostPath, Program: program}); err != nil {
+func MountFolder(t *node.Task, round *node.Round, name foldermsg.Folder, terms foldermsg.Terms, hostPath, program string, readOnly bool, owner cred.Owner) (Volume, error) {
+	if err := round.AskAll(t, node.Set{node.ID(name.Account.Gateway(t.Node.Kernels()))}, &mountFolder{Folder: name, Terms: terms, Path: hostPath, Program: program}); err != nil {
 		return Volume{}, err
 	}
 	answer, err := round.Answer(0)
 	v, _ := answer.(Volume)
-	v.ReadOnly, v.Owner = readOnly, owner
+	v.ReadOnly, v.Owner = readOnly || terms.View.ReadOnly, owner
 	return v, err
 }
 
 type mountFolder struct {
 	Folder  foldermsg.Folder
+	Terms   foldermsg.Terms
 	Path    string
 	Program string
 
@@ -260,6 +275,7 @@ func (r *mountFolder) Serve(t *node.Task) (any, error) {
 		r.mount, f.toldIdle, f.path = g.lastNumber, false, r.Path
 		g.mounts[r.mount] = new(FolderReport)
 		f.mounts++
+		f.setTerms(n, r.mount, r.Terms)
 		g.askEarly(n, f, r.Program)
 	}
 	r.check.starts = true
@@ -267,6 +283,10 @@ func (r *mountFolder) Serve(t *node.Task) (any, error) {
 	if err == errAbsent {
 		r.check = hostCheck{gathering: r.check.gathering}
 		err = g.awaitServer(t, f)
+	} else if err == nil && !f.servesView(r.Terms.View) {
+		err = abi.EXDEV
+	} else if err == nil {
+		g.noteIfBorrowed(f, r.mount)
 	}
 	v := f.volume()
 	v.Mount = r.mount
@@ -286,6 +306,7 @@ func (u unmountFolder) Deliver(n *node.Node, _ node.ID) {
 	f := g.folder(u.Folder)
 	delete(g.mounts, u.Mount)
 	f.mounts--
+	f.setTerms(n, u.Mount, foldermsg.Terms{})
 	g.tidy(n, f)
 	g.changed.WakeAll()
 }

@@ -40,8 +40,12 @@ type absence struct {
 	// kept says that the present server has locks which no job may want.
 	kept     bool
 	suspects []suspect
+	// adrift has the removed files that the next server may have kept, and what is to be reported if it has not.
+	adrift map[node.Name][]blame
 	// since is the date at which the server left.
 	since int64
+	// shift is that of the present server, or of the last, for the next to go on with.
+	shift foldermsg.Shift
 }
 
 // A lostLock stands for the locks on one file that a server has taken away with it, until a later one shows that no harm can have come of that.
@@ -378,7 +382,10 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 			l.forGood = true
 			g.reportBlames(l)
 		}
-		f.absence.lost, f.absence.kinLocks = nil, nil
+		for _, b := range slices.Concat(inOrder(f.absence.adrift)...) {
+			g.report(b.mount, b.problem, "")
+		}
+		f.absence.lost, f.absence.kinLocks, f.absence.adrift = nil, nil, nil
 		if f.absence.kept {
 			f.absence.kept = false
 			g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Hold{Question: number, Relocked: true} })

@@ -14,28 +14,39 @@ func init() { codec.Register((*askNotRunning)(nil)) }
 type askNotRunning struct {
 	File Ref
 
-	forward  node.Ask
-	question *question
+	probe hostProbe
 }
 
 func (r *askNotRunning) Serve(t *node.Task) (any, error) {
 	if gateway := r.File.Volume.Anchor; gateway != t.Node.ID {
-		return nil, r.forward.Do(t, gateway, &askNotRunning{File: r.File})
+		return nil, r.probe.forward.Do(t, gateway, &askNotRunning{File: r.File})
 	}
-	g := gatewayPart.Of(t.Node)
-	if r.question == nil {
-		f := g.folderOf(r.File)
-		if f == nil || g.files.Look(r.File.Inode) == nil {
-			return nil, nil
-		}
-		target, err := g.target(f, r.File.Inode)
-		if err != nil {
-			return nil, g.changed.Wait(t)
-		}
-		r.question = g.ask(t.Node, f, r.File.Inode, func(number uint64) any { return foldermsg.Probe{Question: number, File: target} })
-	}
-	if err := r.question.wait(t); err == node.ErrWait || err == abi.ETXTBSY {
+	_, err := r.probe.step(t, r.File, func(number uint64, file foldermsg.Target) any { return foldermsg.Probe{Question: number, File: file} })
+	if err == node.ErrWait || err == abi.ETXTBSY {
 		return nil, err
 	}
 	return nil, nil
+}
+
+// A hostProbe is a question about a file, which its home puts by way of the gateway.
+type hostProbe struct {
+	forward  node.Ask
+	question *question
+}
+
+// step is for the gateway. There is no answer for a file that is not on the host.
+func (p *hostProbe) step(t *node.Task, file Ref, build func(number uint64, file foldermsg.Target) any) (answer any, _ error) {
+	g := gatewayPart.Of(t.Node)
+	if p.question == nil {
+		f := g.folderOf(file)
+		if f == nil || g.files.Look(file.Inode) == nil {
+			return nil, nil
+		}
+		target, err := g.target(f, file.Inode)
+		if err != nil {
+			return nil, g.changed.Wait(t)
+		}
+		p.question = g.ask(t.Node, f, file.Inode, func(number uint64) any { return build(number, target) })
+	}
+	return p.question.answer, p.question.wait(t)
 }

@@ -170,7 +170,7 @@ func (c *liveChip) mount(s *fakeServer, at string, readOnly bool) Volume {
 	c.t.Helper()
 	round, mounting := new(node.Round), new(Mounting)
 	v := c.must(0, step(func(t *node.Task) (Volume, error) {
-		return MountFolder(t, round, s.folder, s.top, "", readOnly, cred.Owner{})
+		return MountFolder(t, round, s.folder, foldermsg.Terms{}, s.top, "", readOnly, cred.Owner{})
 	})).(Volume)
 	c.must(0, func(t *node.Task, _ *node.Ask) (any, error) {
 		return nil, mounting.Step(t, c.job, at, func() Volume { return v })
@@ -191,8 +191,7 @@ func (c *liveChip) sync(depth Depth) FolderReport {
 
 func (c *liveChip) check() {
 	c.t.Helper()
-	round := new(node.Round)
-	c.must(0, func(t *node.Task, _ *node.Ask) (any, error) { return nil, CheckFolders(t, round, c.mounts) })
+	c.must(0, checking(c.mounts...))
 }
 
 // closing opens a file, applies op, and waits for the close.

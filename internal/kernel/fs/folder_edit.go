@@ -51,7 +51,7 @@ func (in *inode) needsBytes(e Edit) bool {
 }
 
 // refusalOnHost is the error that the host would give an edit.
-func (in *inode) refusalOnHost(e Edit) error {
+func (in *inode) refusalOnHost(v *Volume, e Edit) error {
 	var owns, writes bool
 	switch e := e.(type) {
 	case SetMode:
@@ -59,9 +59,11 @@ func (in *inode) refusalOnHost(e Edit) error {
 	case SetTimes:
 		owns, writes = !e.touches(), in.Foreign
 	case SetXattr:
-		writes = strings.HasPrefix(e.Name, userSpace)
+		writes = strings.HasPrefix(e.Name, userSpace) && !in.isFilledBy(v)
 	case Resize:
-		writes = e.ByName
+		if writes = e.ByName; e.Reads {
+			return in.permitOnHost(abi.R_OK | abi.W_OK)
+		}
 	}
 	switch {
 	case owns && in.ReadOnly:
@@ -131,12 +133,16 @@ func (r *update) admit(n *node.Node, in *inode) node.Request {
 	if u.admitted || u.refusal != nil {
 		return nil
 	}
-	if u.refusal = in.refusalOnHost(r.Edit); u.refusal != nil {
+	if u.refusal = in.refusalOnHost(&r.File.Volume, r.Edit); u.refusal != nil {
 		return nil
 	}
 	if e, resizes := r.Edit.(Resize); resizes && e.ByName && in.isProgram() && in.live.kept && !u.probed {
 		u.probed = true
 		return &askNotRunning{File: r.File}
+	}
+	if e, chmods := r.Edit.(SetMode); chmods && foldermsg.Exposes(in.Mode, e.Mode) && !u.probed {
+		u.probed = true
+		return &askMode{File: r.File, Mode: e.Mode}
 	}
 	if e, allocates := r.Edit.(*Allocate); allocates && in.live.kept && !u.reserved && (e.KeepSize || e.End <= max(in.Size, e.Limit.Bytes())) {
 		u.reserved = true
@@ -182,6 +188,9 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 	in.live.neverFetched = in.live.neverFetched && in.Unfetched
 	if in.Mode&0o777 != was.Mode&0o777 {
 		in.Denied = v.deniedBy(in.Mode)
+	}
+	if in.directory != nil && in.Denied&^was.Denied&abi.X_OK != 0 {
+		gatewayPart.Of(t.Node).shut(t.Node, r.File.Inode)
 	}
 	if x, sets := r.Edit.(SetXattr); sets && !isUserXattr(x.Xattr) && !x.Remove {
 		t.Node.Tell(v.Anchor, noteXattr{r.File, x.Name})
@@ -266,13 +275,16 @@ func (in *inode) dirtOf(e Edit, was *Attributes) (d dirt) {
 		}
 	case SetXattr:
 		if strings.HasPrefix(e.Name, userSpace) {
-			d.sets = foldermsg.SetsXattrs
+			d.sets, d.xattrs = foldermsg.SetsXattrs, []string{e.Name}
 		}
 	case share, grantStores:
 		d.mayStore = true
 	case rewrite:
 		if d.sets = foldermsg.SetsMode | foldermsg.SetsMtime; in.userXattrs() != "" {
 			d.sets |= foldermsg.SetsXattrs
+			for name := range in.userXattrs().All() {
+				d.xattrs = append(d.xattrs, name)
+			}
 		}
 		if in.Mode&abi.S_IFMT == abi.S_IFREG && !in.Unfetched {
 			d.cuts, d.extents, d.overwrites, d.grows = true, []extent{{0, in.Size}}, true, true
@@ -343,6 +355,8 @@ type dirt struct {
 	// grows says that it has been made longer other than by a write.
 	grows bool
 	sets  foldermsg.Attributes
+	// xattrs names those that have been set or removed, in order.
+	xattrs []string
 	// mayStore says that a mapping could change it, and stored that one has.
 	mayStore, stored bool
 }
@@ -373,6 +387,9 @@ func (d *dirt) add(later dirt) {
 	}
 	d.tail, d.patch = append(d.tail, later.tail...), cmp.Or(later.patch, d.patch)
 	d.grows, d.sets = d.grows || later.grows, d.sets|later.sets
+	if later.xattrs != nil {
+		d.xattrs = slices.Compact(slices.Sorted(slices.Values(append(d.xattrs, later.xattrs...))))
+	}
 	d.overwrites = d.overwrites || later.overwrites || d.grows
 	d.mayStore, d.stored = d.mayStore || later.mayStore, d.stored || later.stored
 }

@@ -1,6 +1,9 @@
 package fs
 
 import (
+	"maps"
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
@@ -37,16 +40,63 @@ func (m *listingMerge) noteTransition(n *node.Node, g *gateway, at hostName, old
 	m.transitions = append(m.transitions, change)
 }
 
+// keepStory is for a name that is to be asked about again. A server tells each story only once.
+func (dir *hostFile) keepStory(n *node.Node, name string, story foldermsg.Story) {
+	if !n.Watching || story == 0 {
+		return
+	} else if dir.untold == nil {
+		dir.untold = map[string]foldermsg.Story{}
+	}
+	dir.untold[name] = story
+}
+
+// resumeStories puts those that were kept before a listing's own.
+func (dir *hostFile) resumeStories(l *foldermsg.Listing) {
+	if len(dir.untold) == 0 {
+		return
+	}
+	stories := map[string]foldermsg.Story{}
+	maps.Copy(stories, l.Stories)
+	resume := func(name string) {
+		earlier := dir.untold[name]
+		if stories[name]&foldermsg.Closed != 0 {
+			earlier &^= foldermsg.Unclosed
+		}
+		stories[name] |= earlier
+		delete(dir.untold, name)
+	}
+	for i := range l.Entries {
+		resume(l.Entries[i].Name)
+	}
+	for _, name := range l.Gone {
+		resume(name)
+	}
+	if l.Whole {
+		for _, name := range slices.Sorted(maps.Keys(dir.untold)) {
+			resume(name)
+		}
+	}
+	l.Stories = stories
+}
+
 // A narration has the events of the transitions of one batch.
 type narration struct{ events []event }
 
 // narrate follows the merge of them all. It tells removals, then moves, and then new files.
-func (g *gateway) narrate(all []*transition) []event {
+func (g *gateway) narrate(f *folder, all []*transition) []event {
 	var tale narration
-	left, losses := map[node.Name]*transition{}, map[node.Name]uint32{}
+	left, losses, heirs := map[node.Name]*transition{}, map[node.Name]uint32{}, map[node.Name]int{}
+	within := map[node.Name][]*transition{}
 	for _, c := range all {
+		within[c.at.Dir] = append(within[c.at.Dir], c)
+		if c.story&(foldermsg.MovedIn|foldermsg.WrittenThere) != 0 { // on overlayfs, a new file may have got an old one's id
+			heirs[c.now.Inode]++
+		}
 		if c.old.exists() {
 			left[c.old.Inode] = c
+		}
+		if c.old.Type == abi.S_IFREG && c.story&foldermsg.LeftClosed != 0 {
+			tale.closeOld(c, g.files.Get(c.old.Inode))
 		}
 	}
 	for _, c := range all {
@@ -56,13 +106,30 @@ func (g *gateway) narrate(all []*transition) []event {
 	}
 	lose := func(c *transition) {
 		losses[c.old.Inode]++
-		tale.lose(c.old, losses[c.old.Inode] >= c.links)
+		last := losses[c.old.Inode] >= c.links && g.countNamesIn(f, c.old.Inode) <= heirs[c.old.Inode]
+		if file := g.files.Get(c.old.Inode); file != nil {
+			file.lostLast = last
+		}
+		tale.lose(c.old, last)
 	}
-	for _, c := range all {
-		if c.old.exists() && !c.movesOld() && !c.overwrites() {
+	moves := map[node.Name]*transition{}
+	var remove func(*transition)
+	remove = func(c *transition) {
+		if c.old.exists() && c.movesOld() {
+			moves[c.old.Inode] = c
+		} else if c.old.exists() && !c.overwrites() && !c.told {
+			c.told = true
+			tale.move(moves[c.old.Inode])               // or else its watches would have ended by then
+			for _, inner := range within[c.old.Inode] { // likewise
+				remove(inner)
+				tale.move(inner)
+			}
 			lose(c)
 			tale.toDirectory(c.at, c.old, abi.IN_DELETE)
 		}
+	}
+	for _, c := range all {
+		remove(c)
 	}
 	for _, c := range all {
 		tale.move(c)
@@ -71,9 +138,9 @@ func (g *gateway) narrate(all []*transition) []event {
 		switch {
 		case !c.now.exists() || c.moved:
 		case c.story&foldermsg.MovedIn != 0:
-			tale.toDirectory(c.at, c.now, abi.IN_MOVED_TO)
+			tale.moveIn(c, g.files.Get(c.now.Inode))
 		default:
-			tale.create(c, g.files.Look(c.now.Inode))
+			tale.create(c, g.files.Get(c.now.Inode))
 		}
 		if c.overwrites() {
 			lose(c)
@@ -82,11 +149,29 @@ func (g *gateway) narrate(all []*transition) []event {
 	return tale.events
 }
 
+func (g *gateway) countNamesIn(f *folder, name node.Name) (names int) {
+	if file := g.files.Look(name); file != nil {
+		for _, at := range file.names {
+			names += count(g.isBeneath(at.Dir, f.top))
+		}
+	}
+	return names
+}
+
 func (c *transition) movesOld() bool { return c.movedTo != nil || c.story&foldermsg.MovedOut != 0 }
 
 // overwrites reports whether a rename has put now in the place of old.
 func (c *transition) overwrites() bool {
 	return c.old.exists() && c.now.exists() && !c.movesOld() && c.story&foldermsg.Removed == 0 && (c.moved || c.story&foldermsg.MovedIn != 0)
+}
+
+// closeOld tells of a close by the name that a file has lost since.
+func (tale *narration) closeOld(c *transition, file *hostFile) {
+	tale.toDirectory(c.at, c.old, abi.IN_CLOSE_WRITE)
+	tale.toFile(c.old, abi.IN_CLOSE_WRITE)
+	if file != nil && c.movedTo != nil && c.movedTo.story&foldermsg.WrittenThere == 0 {
+		file.unclosed = false
+	}
 }
 
 // lose tells a file that it has a link less.
@@ -114,15 +199,85 @@ func (tale *narration) move(c *transition) {
 	}
 }
 
+// moveIn is for a file that comes from no name that the chip knows. A writer may still have had it open.
+func (tale *narration) moveIn(c *transition, file *hostFile) {
+	if tale.toDirectory(c.at, c.now, abi.IN_MOVED_TO); c.now.Type != abi.S_IFREG {
+		return
+	}
+	if c.story&foldermsg.Modified != 0 {
+		tale.toDirectory(c.at, c.now, abi.IN_MODIFY)
+	}
+	if c.story&foldermsg.Closed != 0 {
+		tale.toDirectory(c.at, c.now, abi.IN_CLOSE_WRITE)
+	}
+	if file != nil && c.story&foldermsg.Unclosed != 0 {
+		file.unclosed = true
+	}
+}
+
 func (tale *narration) create(c *transition, file *hostFile) {
 	isLink := file != nil && file.directory == nil && file.links > 1
 	if isLink {
 		tale.toFile(c.now, abi.IN_ATTRIB)
 	}
 	if tale.toDirectory(c.at, c.now, abi.IN_CREATE); c.now.Type == abi.S_IFREG && (!isLink || c.story&foldermsg.WrittenThere != 0) {
-		tale.toDirectory(c.at, c.now, abi.IN_MODIFY)
-		tale.toDirectory(c.at, c.now, abi.IN_CLOSE_WRITE)
+		if tale.toDirectory(c.at, c.now, abi.IN_MODIFY); file == nil || file.noteWrite(c.story) {
+			tale.toDirectory(c.at, c.now, abi.IN_CLOSE_WRITE)
+		}
 	}
+}
+
+// noteWrite reports whether a close is to be told with a write of the host's. With no story, none can be waited for.
+func (file *hostFile) noteWrite(story foldermsg.Story) (closed bool) {
+	file.unclosed = story&foldermsg.Unclosed != 0
+	return !file.unclosed || story&foldermsg.Closed != 0
+}
+
+// unclosedAmong returns the files whose close is awaited, at some names of a directory, or with none at all its names.
+func (g *gateway) unclosedAmong(n *node.Node, dir node.Name, names []string) (ids []foldermsg.FileID) {
+	sh := part.Of(n).shards.Look(dir)
+	if !n.Watching || sh == nil {
+		return nil
+	}
+	if len(names) == 0 {
+		names = sh.names()
+	}
+	for _, name := range names {
+		if file := g.files.Look(sh.entry(name).Inode); file != nil && file.unclosed {
+			ids = append(ids, file.seen.ID)
+		}
+	}
+	return ids
+}
+
+// takeStory goes before a file is refreshed. It tells of a close that comes with no write.
+func (g *gateway) takeStory(n *node.Node, name node.Name, stat *foldermsg.Stat, story foldermsg.Story) {
+	if !n.Watching || story == 0 && g.files.Look(name).story == 0 {
+		return
+	}
+	file := g.files.Get(name)
+	if file.story = story; file.unclosed && story&foldermsg.Closed != 0 && !hasOtherBytes(file.seen.Version, stat.Version) {
+		file.noteWrite(story)
+		tellWatchers(n, file.events(name, abi.IN_CLOSE_WRITE))
+	}
+}
+
+// rewriteMasks are those of the events for a version that has other bytes, or another time.
+func (file *hostFile) rewriteMasks(now *foldermsg.Stat) (masks []uint32) {
+	story := file.story
+	if story == 0 && file.unclosed { // a fetch has brought it
+		story = foldermsg.Unclosed
+	}
+	if now.Version.Size != file.seen.Version.Size || story&(foldermsg.Touched|foldermsg.Modified) != foldermsg.Touched {
+		masks = append(masks, abi.IN_MODIFY)
+	}
+	if story&foldermsg.Touched != 0 || file.mode != now.Mode {
+		masks = append(masks, abi.IN_ATTRIB)
+	}
+	if file.noteWrite(story) {
+		masks = append(masks, abi.IN_CLOSE_WRITE)
+	}
+	return masks
 }
 
 func (tale *narration) toDirectory(at hostName, e Entry, mask uint32) {
@@ -149,6 +304,20 @@ func nameEvent(at hostName, e Entry, mask uint32) event {
 // isWatched reports whether a guest watches a file of a live folder.
 func isWatched(n *node.Node, file node.Name) bool {
 	return n.Watching && len(watchPart.Of(n).interests[liveKey(file)]) > 0
+}
+
+// watchedBeneath returns the directories at or beneath one that guests watch, or in which they watch a file.
+func (g *gateway) watchedBeneath(n *node.Node, top node.Name) (dirs []node.Name) {
+	for _, watched := range slices.SortedFunc(maps.Keys(watchPart.Of(n).interests), func(a, b Ref) int { return compareInodes(a.Inode, b.Inode) }) {
+		dir := watched.Inode
+		if file := g.files.Look(dir); file != nil && file.directory == nil {
+			dir = file.parent()
+		}
+		if watched.Volume.Kind == Live && g.isBeneath(dir, top) {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
 }
 
 // tellWatchers reports changes of the host's.

@@ -116,6 +116,7 @@ func (g *gateway) unpackIfEvicted(n *node.Node, dir Ref) {
 }
 
 // A cacheQueue has the directories to which files of the host's have been added, oldest first.
+// It has each only once, or the unpacking of a large one could evict that again.
 type cacheQueue struct {
 	added []cachedFiles
 	files int
@@ -136,7 +137,12 @@ func (g *gateway) noteCached(n *node.Node, dir node.Name, files int) {
 		return
 	}
 	c := &g.cache
-	c.added, c.files = append(c.added, cachedFiles{dir, files, n.LearntTime()}), c.files+files
+	c.files += files
+	if i := slices.IndexFunc(c.added, func(earlier cachedFiles) bool { return earlier.dir == dir }); i >= 0 {
+		files += c.added[i].files
+		c.added = slices.Delete(c.added, i, i+1)
+	}
+	c.added = append(c.added, cachedFiles{dir, files, n.LearntTime()})
 	for c.files > min(mostCached, capacity(n)/4) && len(c.added) > leastCached && c.added[0].time < n.LearntTime() {
 		g.post(n, &eviction{dir: c.added[0].dir})
 		c.added, c.files = c.added[1:], c.files-c.added[0].files
@@ -238,7 +244,7 @@ func hostStat(file *hostFile, in *inode) foldermsg.Stat {
 	return foldermsg.Stat{
 		ID: file.seen.ID, Version: file.seen.Version, Mode: in.Mode, Links: in.Links, Size: in.Size, Atime: in.Atime, Mtime: in.Mtime, Ctime: in.Ctime,
 		Denied: in.Denied, Foreign: in.Foreign, ReadOnly: in.ReadOnly, Target: file.target, Xattrs: in.userXattrs(), Content: in.Content,
-		Holes: in.Holes, Gaps: in.live.gaps,
+		Holes: in.Holes, Gaps: in.live.gaps, Far: in.Far, Shift: file.shift,
 	}
 }
 
@@ -354,7 +360,7 @@ func (g *gateway) dropTrees(n *node.Node, dirs ...node.Name) {
 			} else if e.isDir() {
 				dirs = append(dirs, e.Inode)
 			} else {
-				g.release(n, e.Inode)
+				g.releaseUnlessOpen(n, e.Inode)
 			}
 		}
 		remove := &removeShard{Dir: sh.dir}
@@ -365,4 +371,15 @@ func (g *gateway) dropTrees(n *node.Node, dirs ...node.Name) {
 		}
 		g.release(n, name)
 	}
+}
+
+// releaseUnlessOpen is for a file whose last name the chip has forgotten. It may have left another folder, where a job still has it open.
+func (g *gateway) releaseUnlessOpen(n *node.Node, name node.Name) {
+	for _, f := range g.folders {
+		if file := g.files.Look(name); f.mounts > 0 && f.held[name] > 0 && !file.released {
+			n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: setLinks{Links: file.links, Nameless: true}})
+			return
+		}
+	}
+	g.release(n, name)
 }

@@ -53,7 +53,7 @@ func (r *tellBacklogs) Serve(t *node.Task) (any, error) {
 	var answer foldermsg.Backlogs
 	for _, f := range g.folders {
 		if f.journal.synced < f.journal.last {
-			answer.Folders = append(answer.Folders, foldermsg.Behind{Folder: f.name, Path: f.path, Served: f.reachable()})
+			answer.Folders = append(answer.Folders, foldermsg.Behind{Folder: f.name, Path: f.path, Served: f.reachable(), Last: f.journal.last})
 		}
 	}
 	t.Node.TellClient(r.peer, answer)

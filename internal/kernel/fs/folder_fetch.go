@@ -2,6 +2,7 @@ package fs
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -29,9 +30,13 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	}
 	// A store through a mapping of the host's may change nothing but the bytes.
 	same := file.seen.Version == stat.Version && (stat.Content == file.content || stat.Content == image.Hash{} || file.content == image.Hash{})
-	unchanged := same && file.mode == stat.Mode && file.links == stat.Links
+	same = same && !(file.sharing.presumed && (stat.Content != image.Hash{} || g.isIn(f, file)))
+	// With its old times, it would seem newer than an edit that is dated by the greater shift. A shift falls only when
+	// the host's clock is set back, and then the old times have the truer order.
+	shifted := stat.Shift > file.shift
+	unchanged := same && !shifted && file.mode == stat.Mode && file.links == stat.Links
 	// The bytes of a file with no name may be the chip's last copy, so a new ctime alone does not drop them.
-	same = same || stat.Content == image.Hash{} && !hasOtherBytes(file.seen.Version, stat.Version) && g.hasLeft(name)
+	same = same || stat.Content == image.Hash{} && !hasOtherBytes(file.seen.Version, stat.Version) && g.hasLeft(name) && !g.isInSomeFolder(file)
 	if unchanged && (stat.Content == image.Hash{} || stat.Content == file.content && f.fetchers[name] == nil) {
 		return
 	}
@@ -57,6 +62,7 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 		return
 	}
 	e := &refresh{Inode: name, Volume: f.volume(), Stat: *stat, Same: same, Dated: stat.Version != file.seen.Version, Flushes: file.flushes}
+	e.Presumed, e.Dated = same && (e.Dated || file.sharing.presumed), e.Dated || shifted
 	round.Ask(t, name.Home, &update{File: Ref{f.volume(), name}, Edit: e})
 }
 
@@ -67,6 +73,8 @@ type refresh struct {
 	Stat   foldermsg.Stat
 	// Same says that the inode has that version, if perhaps not its bytes. Dated says that it lacks the version's times.
 	Same, Dated bool
+	// Presumed is as in a sharing.
+	Presumed bool
 	// Flushes is how many the gateway has had.
 	Flushes uint64
 
@@ -82,7 +90,7 @@ func (in *inode) isOpen() bool { return in.opens > 0 || len(in.users) > 0 }
 
 func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 	n, stat := t.Node, &e.Stat
-	answer := refreshed{Inode: e.Inode, Folder: e.Volume.Number, Stat: e.Stat}
+	answer := refreshed{Inode: e.Inode, Folder: e.Volume.Number, Stat: e.Stat, Presumed: e.Presumed}
 	if in.directory != nil {
 		(&pollShard{Dir: e.Inode}).poll(n).Install(n)
 	}
@@ -107,6 +115,7 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 	}
 	if !e.Same || e.Dated {
 		in.takeVersion(stat)
+		answer.Dated = true
 	} else if hasBytes && stat.Mode&abi.S_IFMT == abi.S_IFREG { // the host may have changed its length as it was being read
 		in.Size = stat.Size
 	}
@@ -189,10 +198,14 @@ type refreshed struct {
 	Folder uint32
 	Stat   foldermsg.Stat
 	Taken  bool
+	// Dated says that the inode has taken the times too.
+	Dated bool
 	// Mapped says that mappings may show the old bytes until the new ones are fetched.
 	Mapped bool
 	// Bereft says that it is open, and has just been left without the bytes that were fetched.
 	Bereft bool
+	// Presumed is as in a sharing.
+	Presumed bool
 }
 
 func (r refreshed) Install(n *node.Node) {
@@ -205,6 +218,9 @@ func (r refreshed) Install(n *node.Node) {
 		file.overlooked = true
 		return
 	}
+	if r.Dated {
+		file.shift = r.Stat.Shift
+	}
 	was, now := file.seen.Version, r.Stat.Version
 	rewritten := hasOtherBytes(was, now)
 	if file.content != (image.Hash{}) && r.Stat.Content != (image.Hash{}) {
@@ -216,7 +232,7 @@ func (r refreshed) Install(n *node.Node) {
 	}
 	switch dated := was != now && file.directory == nil && !file.renamed; {
 	case rewritten:
-		tellWatchers(n, file.events(r.Inode, abi.IN_MODIFY, abi.IN_CLOSE_WRITE))
+		tellWatchers(n, file.events(r.Inode, file.rewriteMasks(&r.Stat)...))
 	case file.mode != r.Stat.Mode || dated && !file.relinked:
 		tellWatchers(n, file.events(r.Inode, abi.IN_ATTRIB))
 	case dated: // Linux tells no directory of a new count of links
@@ -225,8 +241,8 @@ func (r refreshed) Install(n *node.Node) {
 	if was != now || r.Stat.Content != (image.Hash{}) {
 		file.content = r.Stat.Content
 	}
-	file.seen.Version, file.mode, file.sharing.behind = now, r.Stat.Mode, false
-	file.renamed, file.relinked, file.overtaken = false, false, file.overtaken || was != now
+	file.seen.Version, file.mode, file.sharing.behind, file.sharing.presumed = now, r.Stat.Mode, false, r.Presumed
+	file.renamed, file.relinked, file.story, file.overtaken = false, false, 0, file.overtaken || was != now
 	if r.Mapped || r.Bereft && f.held[r.Inode] == 0 { // the server may soon have no way to a file that it does not hold
 		g.fetch(n, f, r.Inode).forOpenFile = true
 	}
@@ -310,6 +326,8 @@ type fetcher struct {
 	file        node.Name
 	forOpenFile bool
 
+	// holder, if it is set, is asked in the place of folder. Only a server that holds a file reads it whatever its mode.
+	holder   *folder
 	question *question
 	tries    int
 	done     bool
@@ -348,6 +366,14 @@ func (r *fetcher) step(t *node.Task, g *gateway) error {
 		if file == nil || file.released {
 			return abi.ESTALE
 		}
+		f := cmp.Or(r.holder, r.folder)
+		if q := r.question; q != nil && q.err == nil && !file.news.admits(f.number, q.number) && r.tries < mostTries-1 { // another folder's news has overtaken it
+			r.question, r.tries = nil, r.tries+1
+		} else if q != nil && q.err == abi.EACCES && r.holder == nil {
+			if r.holder = g.otherHolder(r.folder, r.file); r.holder != nil {
+				r.question, f = nil, r.holder
+			}
+		}
 		if r.question != nil {
 			r.note, _ = r.question.answer.(string)
 			at, beneath := g.nameIn(r.folder, file)
@@ -357,14 +383,24 @@ func (r *fetcher) step(t *node.Task, g *gateway) error {
 			g.doubtPath(t.Node, r.folder, at)
 			r.question = nil
 		}
-		target, err := g.target(r.folder, r.file)
+		target, err := g.target(f, r.file)
 		if err != nil {
 			return g.changed.Wait(t)
 		}
-		r.question = g.ask(t.Node, r.folder, r.file, func(number uint64) any {
+		r.question = g.ask(t.Node, f, r.file, func(number uint64) any {
 			return foldermsg.Fetch{Question: number, File: target, Walks: r.folder.walk.underWay(t.Node)}
 		})
 	}
+}
+
+// otherHolder returns a folder other than f whose server holds a file, or nil.
+func (g *gateway) otherHolder(f *folder, file node.Name) *folder {
+	for _, other := range g.folders {
+		if other != f && other.held[file] > 0 && other.reachable() {
+			return other
+		}
+	}
+	return nil
 }
 
 // resend has all of the file of a change flushed again.

@@ -110,8 +110,9 @@ func (r resign) Install(n *node.Node) {
 type dirtyFile struct {
 	// volume is the one through which it was last changed.
 	volume Volume
-	// next is for the next round.
-	next dirt
+	// next is for the next round, and mounts are all those that have a part in it.
+	next   dirt
+	mounts []uint32
 	// Rounds are counted.
 	begun, ended, wanted uint64
 	waiters              node.Queue
@@ -127,11 +128,20 @@ func markDirty(n *node.Node, file Ref, in *inode, changed dirt) {
 	}
 	d.volume = file.Volume
 	d.next.add(changed)
+	d.mounts = withMount(d.mounts, file.Volume.Mount)
 	in.live.forgetSums(&changed)
 	if !w.hasTimer {
 		w.hasTimer = true
 		n.Spawn(&flushTimer{n.Now() + flushPeriod})
 	}
+}
+
+// withMount adds to a set of mounts.
+func withMount(set []uint32, mount uint32) []uint32 {
+	if slices.Contains(set, mount) {
+		return set
+	}
+	return append(set, mount)
 }
 
 // forgetSums drops those of the pages that have been changed other than by a mapping.
@@ -241,6 +251,8 @@ type flusher struct {
 	// left is what the present round has yet to send, of a file that was size bytes long when it began.
 	left dirt
 	size int64
+	// mounts are those that have a part in that round.
+	mounts []uint32
 	// scanned is how far the pages have been searched for stores.
 	scanned int64
 	// stored says that this round has found some.
@@ -285,6 +297,11 @@ func (r *flusher) Serve(t *node.Task) (any, error) {
 func (r *flusher) request(n *node.Node) *recordFlush {
 	w, v := writerPart.Of(n), r.dirty.volume
 	request := &recordFlush{File: Ref{v, r.file}, Changes: r.batch}
+	for _, mount := range r.mounts {
+		if mount != v.Mount {
+			request.Others = append(request.Others, mount)
+		}
+	}
 	if n.Config.ManyHosts {
 		for i := range r.batch {
 			r.batch[i].Pack()
@@ -314,7 +331,7 @@ func (r *flusher) readBatch(t *node.Task) error {
 			return err
 		}
 		r.left, d.next, r.size, r.scanned, r.stores = d.next, dirt{}, in.Size, 0, node.Ask{}
-		r.stored = false
+		r.stored, r.mounts, d.mounts = false, d.mounts, nil
 		d.begun++
 	}
 	if in.live.released {
@@ -358,7 +375,7 @@ func (r *flusher) fill(t *node.Task, in *inode) error {
 	if left.sets != 0 {
 		c := foldermsg.Change{Op: foldermsg.SetAttributes, Sets: left.sets, Atime: in.Atime, Ctime: in.Ctime}
 		if left.sets&foldermsg.SetsXattrs != 0 {
-			c.Xattrs = in.userXattrs()
+			c.Xattrs, c.XattrNames = in.userXattrs(), left.xattrs
 		}
 		r.add(in, c)
 	}
@@ -439,7 +456,9 @@ const syncFrom, mostKept = 8 << 20, 24 << 20
 type recordFlush struct {
 	File    Ref
 	Changes []foldermsg.Change
-	Resign  resign
+	// Others are the mounts, besides File's, that have a part in them.
+	Others []uint32
+	Resign resign
 
 	recorded bool
 }
@@ -484,7 +503,7 @@ func (r *recordFlush) record(n *node.Node, g *gateway, f *folder) bool {
 		if m.File = target; m.Sets&foldermsg.SetsMode != 0 {
 			file.mode = m.Mode
 		}
-		g.record(n, f, &change{message: m, mount: r.File.Volume.Mount, files: [2]node.Name{name}, dispensable: file.removed})
+		g.record(n, f, &change{message: m, mount: r.File.Volume.Mount, others: slices.Clone(r.Others), files: [2]node.Name{name}, dispensable: file.removed})
 	}
 	if file.flushes++; !file.written {
 		file.written, f.written = true, g.appendKnown(f.written, name)

@@ -137,8 +137,10 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 	}
 	f.hold(n, changed)
 	for _, file := range changed {
-		if f.held[file] > 0 {
-			gatewayPart.Of(n).traceIfLost(n, f, file)
+		if g := gatewayPart.Of(n); f.held[file] > 0 {
+			g.traceIfLost(n, f, file)
+		} else if g.endSparing(file) {
+			g.tellNameless(n, f, file, g.files.Look(file).links)
 		}
 	}
 	if f.lingers || f.outlived && len(f.servers) == 0 {
@@ -157,6 +159,11 @@ func (f *folder) hold(n *node.Node, files []node.Name) {
 		f.holds[file] = h
 	}
 	n.Spawn(h)
+}
+
+// isHolding reports whether the server has a descriptor of a file, or is about to, for whatever is sent now.
+func (f *folder) isHolding(file node.Name) bool {
+	return f.reachable() && f.holds[file] != nil && f.holds[file].refusal(file) == nil
 }
 
 // isDue reports whether output must wait for it. Nothing rests on the news of a close.
@@ -222,8 +229,13 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 	if err := h.question.wait(t); err == node.ErrWait {
 		return nil, err
 	}
-	held, _ := h.question.answer.(foldermsg.Held)
+	held, answered := h.question.answer.(foldermsg.Held)
 	h.unheld, h.question = held.Unheld, nil
+	for _, name := range h.files {
+		if file := g.files.Get(name); file != nil {
+			file.held = g.isHeldApartFrom(nil, name) && (file.held || answered && f.held[name] > 0 && h.refusal(name) == nil)
+		}
+	}
 	h.done, f.holders = true, slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h })
 	g.changed.WakeAll()
 	return nil, nil
@@ -291,27 +303,29 @@ func (r *tracer) Serve(t *node.Task) (any, error) {
 		*r = tracer{folder: r.folder, file: r.file, follows: r.follows, tries: r.tries + 1}
 		return r.Serve(t)
 	}
-	switch file := g.files.Look(r.file); {
-	case !r.follows || file == nil || file.released:
-	case len(file.names) == 0:
+	if file := g.files.Look(r.file); r.follows && file != nil && !file.released && len(file.names) == 0 {
 		r.giveUp(t.Node, g, file)
-	case file.directory != nil:
-		g.list(t.Node, r.folder, r.file, true) // so that its server watches it again
 	}
 	r.folder.tracing--
 	g.changed.WakeAll()
 	return nil, nil
 }
 
-// giveUp ends the watches of a file that has no name in the folder, unless it has one elsewhere and its server holds it.
+// giveUp ends the watches of a file that has no name in the folder, unless it has one elsewhere. Only a server that holds
+// it can count its links. Otherwise those that it was not seen to lose are taken to be there still.
 func (r *tracer) giveUp(n *node.Node, g *gateway, file *hostFile) {
-	if found, _ := r.question.answer.(foldermsg.Located); found.Stat.Links == 0 {
+	found, _ := r.question.answer.(foldermsg.Located)
+	links := found.Stat.Links
+	if found.Stat.Mode == 0 && file.directory == nil && file.links > 1 && !file.lostLast {
+		links = file.links - 1
+	}
+	if links == 0 {
 		var tale narration
 		tale.lose(file.entry(r.file), true)
 		tellWatchers(n, tale.events)
 	}
 	if file.directory == nil {
-		g.tellNameless(n, r.folder, r.file)
+		g.tellNameless(n, r.folder, r.file, links)
 	}
 }
 
@@ -321,9 +335,11 @@ func (r *tracer) step(t *node.Task, g *gateway) error {
 		m := foldermsg.Locate{File: handleFor(r.file)}
 		if file := g.files.Look(r.file); file != nil && !file.removed && !file.released {
 			m.ID, m.IsDir = file.seen.ID, file.directory != nil
-			if was, err := g.pathTo(f, file.sharing.lastName); err == nil {
-				m.Near = path.Dir(was)
-			}
+			g.eachAbove(r.file, func(_ node.Name, lost *hostFile) {
+				if was, err := g.pathTo(f, lost.sharing.lastName); err == nil {
+					m.Near = path.Dir(was)
+				}
+			})
 		}
 		r.question = g.ask(n, f, r.file, func(number uint64) any {
 			m.Question = number
@@ -335,6 +351,10 @@ func (r *tracer) step(t *node.Task, g *gateway) error {
 	}
 	found := r.question.answer.(foldermsg.Located)
 	if found.Path == "" {
+		if g.isDirectory(r.file) {
+			g.files.Get(r.file).directory.departed = found.Stat.Links > 0
+			postRecalls(n, r.file)
+		}
 		return nil
 	}
 	if r.lister == nil {

@@ -56,6 +56,8 @@ type changeRef struct {
 type change struct {
 	message foldermsg.Change
 	mount   uint32
+	// others have changed the file in the same round of a flush, which does not tell their bytes apart. The Result is theirs too.
+	others []uint32
 	// files and names go with the message's File and To. previous is the change of each file that came before.
 	files    [2]node.Name
 	names    [2]hostName
@@ -190,11 +192,43 @@ func (g *gateway) nextChange(f *folder) foldermsg.Change {
 	if j.sent > j.answered {
 		c = j.changes.Get(j.sent)
 		g.presumeAll(c)
+		c.message.Afresh = g.isAfresh(c)
 		for i, target := range c.targets() {
 			target.Elsewhere = c.previous[i].number != 0 && c.previous[i].folder != f.number
 		}
 	}
-	return j.withPresentIDs(c.message)
+	m := j.withPresentIDs(c.message)
+	if file := g.files.Look(c.files[0]); file != nil && file.overtaken && j.sent <= j.answered {
+		m.Rivalled = true
+	}
+	return m
+}
+
+// isAfresh reports whether a change owes nothing to the version that the host has refused: all of its jobs have gone, or another empties the file.
+func (g *gateway) isAfresh(c *change) bool {
+	file, m := g.files.Look(c.files[0]), &c.message
+	if file == nil || file.refusal == 0 || slices.Contains(file.refusedFor, c.mount) || m.File.Follows {
+		return false
+	}
+	return !slices.ContainsFunc(file.refusedFor, g.isMounted) || m.Op == foldermsg.Truncate && m.Size == 0
+}
+
+func (g *gateway) isMounted(mount uint32) bool { return g.mounts[mount] != nil }
+
+// reportResult tells each job that has a part in a change what has come of it.
+func (g *gateway) reportResult(c *change, result *foldermsg.Result) {
+	mounts := append([]uint32{c.mount}, c.others...)
+	for _, mount := range mounts {
+		g.report(mount, result.Problem, result.Note)
+	}
+	if file := g.files.Get(c.files[0]); file != nil && result.Refusal != 0 {
+		for _, earlier := range file.refusedFor {
+			if g.isMounted(earlier) {
+				mounts = withMount(mounts, earlier)
+			}
+		}
+		file.refusal, file.refusedFor = result.Refusal, mounts
+	}
 }
 
 func (j *journal) withPresentIDs(m foldermsg.Change) foldermsg.Change {
@@ -230,15 +264,11 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	f.absence.noteMade(result)
 	if c.dispensable {
 		*result = foldermsg.Result{Number: result.Number, Term: result.Term, File: result.File, NoRoom: result.NoRoom}
-		if file := g.files.Look(c.files[0]); result.File.ID == (foldermsg.FileID{}) && file != nil && !file.released && !isUnfetched(n, c.files[0]) {
-			g.blameIfShared(f, c.files[0], mountRead{Mount: c.mount})
-			g.release(n, c.files[0]) // the host's version lacks this change, and must never replace the chip's
+		if result.File.ID == (foldermsg.FileID{}) {
+			g.doWithout(n, f, c)
 		}
 	}
-	g.report(c.mount, result.Problem, result.Note)
-	if file := g.files.Get(c.files[0]); file != nil && result.Refusal != 0 {
-		file.refusal, file.refusedFor = result.Refusal, c.mount
-	}
+	g.reportResult(c, result)
 	if file := g.files.Get(c.files[0]); file != nil && result.NoRoom != 0 {
 		file.noRoom, file.noRoomAt = result.NoRoom, changeRef{f.number, result.Number}
 	}
@@ -251,6 +281,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	}
 	j.answered = result.Number
 	g.takeUsers(f, c, result)
+	j.changes.Get(result.Number).message.Rivalled = result.Rivalled
 	j.changes.Get(result.Number).left = [...]foldermsg.State{result.File, result.To}
 	if len(j.awaiting) > 0 && j.awaiting[0].number == result.Number {
 		j.awaiting[0].done, j.awaiting[0].errno, j.awaiting[0].mirrored = true, result.Errno, result.Mirrored

@@ -37,8 +37,10 @@ type hostDirectory struct {
 	news    newsOrder
 	// wholeAt has, by folder, the last question that was answered with all its names.
 	wholeAt map[uint32]uint64
-	// lostAt is when the host last took its name, and tracedAt when it was last looked for, by the gateway's clock.
+	// lostAt is when it last lost its name, and tracedAt when it was last looked for, by the gateway's clock.
 	lostAt, tracedAt uint64
+	// departed says that a tracer has found it outside a folder, since the host last took its name.
+	departed bool
 }
 
 // A pendingName has a change with no Result.
@@ -179,6 +181,8 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 	}
 	if !f.reachable() {
 		return g.awaitServer(t, f)
+	} else if makesDo { // it has no id to ask by
+		return abi.EIO
 	}
 	isNew := f.listers[dir.Inode] == nil
 	if w.lister = g.list(n, f, dir.Inode, !d.listed || !d.checks.covers(&dir.Volume)); isNew {
@@ -229,6 +233,10 @@ type lister struct {
 	again bool
 	// byName says that its last question was only about some names.
 	byName bool
+	// bare is the answer, if that HasBareNames.
+	bare *foldermsg.Listing
+	// next asks about what it has left in doubt.
+	next *lister
 
 	question *question
 	tries    int
@@ -255,13 +263,24 @@ func (l *lister) Serve(t *node.Task) (any, error) {
 		delete(l.folder.listers, l.dir)
 	}
 	if dir := g.files.Look(l.dir); err == nil && dir != nil && (len(dir.directory.doubts) > 0 || l.again) {
-		g.list(t.Node, l.folder, l.dir, l.again)
+		l.next = g.list(t.Node, l.folder, l.dir, l.again)
 	} else if err != nil && err != errAbsent && g.isDirectory(l.dir) { // the server does not watch it
 		g.files.Get(l.dir).directory.distrust(l.folder.number)
 		postRecalls(t.Node, l.dir)
 	}
 	g.changed.WakeAll()
 	return nil, nil
+}
+
+// isUnderWay counts those that follow it too: its answer may have been overtaken by another folder's older news, or a name
+// doubted after it had asked. It counts only so many, since a name that is claimed stays in doubt.
+func (l *lister) isUnderWay() bool {
+	for tries := 0; l != nil && tries < mostTries; l, tries = l.next, tries+1 {
+		if !l.done {
+			return true
+		}
+	}
+	return false
 }
 
 // mostTries bounds how often the host is asked about a file that is never where the chip has just been told it is.
@@ -312,7 +331,7 @@ func (l *lister) ask(t *node.Task, g *gateway) error {
 	case !l.all:
 		m.Names = d.namesToAsk()
 	}
-	l.byName = len(m.Names) > 0
+	l.byName, m.Unclosed = len(m.Names) > 0, g.unclosedAmong(t.Node, l.dir, m.Names)
 	l.question = g.ask(t.Node, l.folder, l.dir, func(number uint64) any {
 		m.Question = number
 		return m

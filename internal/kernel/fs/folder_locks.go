@@ -132,6 +132,7 @@ func (q *question) endsLocks() bool {
 // A hostLockWait is what a setLock in a live folder remembers.
 type hostLockWait struct {
 	folder       *folder
+	output       outputWait
 	locking      hostLocking
 	pause, until int64
 	// granted is set if the lock was given while a new server was catching up. The call returns once that has.
@@ -146,6 +147,11 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 	}
 	if w.granted != nil {
 		return nil, w.granted.step(t, w.folder)
+	}
+	if !r.Test {
+		if err := w.output.step(t, r.File.Inode, r.Lock.replaces); err != nil {
+			return nil, err
+		}
 	}
 	r.Lock.Folder = w.folder.number
 	if w.locking.line == nil && t.Node.Now() < w.until {
@@ -221,6 +227,7 @@ type unlockLive struct {
 
 	folders []*folder // that are left to tell
 	begun   bool
+	output  outputWait
 	turn    hostLocking
 	locking hostLocking
 }
@@ -229,6 +236,9 @@ func init() { codec.Register((*unlockLive)(nil)) }
 
 func (r *unlockLive) Serve(t *node.Task) (any, error) {
 	file := r.File.Inode
+	if err := r.output.step(t, file, r.ends); err != nil {
+		return nil, err
+	}
 	if err := r.turn.takeTurn(t, file); err != nil {
 		return nil, err
 	}

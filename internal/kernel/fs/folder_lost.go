@@ -16,9 +16,9 @@ func (g *gateway) traceIfLost(n *node.Node, f *folder, name node.Name) {
 	if !g.isDirectory(name) || !f.reachable() {
 		return
 	}
-	var outermost *hostFile
-	g.eachAbove(name, func(_ node.Name, above *hostFile) { outermost = above })
-	if outermost.directory.lostAt > g.files.Look(name).directory.tracedAt && !g.isBeneath(name, f.top) {
+	var lostAt uint64
+	g.eachAbove(name, func(_ node.Name, above *hostFile) { lostAt = max(lostAt, above.directory.lostAt) })
+	if lostAt > g.files.Look(name).directory.tracedAt && !g.isBeneath(name, f.top) {
 		g.trace(n, f, name)
 	}
 }
@@ -27,6 +27,13 @@ func (g *gateway) traceIfLost(n *node.Node, f *folder, name node.Name) {
 func isOrphan(n *node.Node, dir Ref) bool {
 	file := gatewayPart.Of(n).files.Look(dir.Inode)
 	return file != nil && len(file.names) == 0 && dir.Inode.Serial != dir.Volume.Top
+}
+
+// leadsOut reports, at the gateway, whether a directory has been moved out of its folder, so that its ".." is not the job's.
+func leadsOut(n *node.Node, dir Ref) bool {
+	g := gatewayPart.Of(n)
+	f, file := g.folder(dir.Volume.Number), g.files.Look(dir.Inode)
+	return f != nil && file != nil && file.directory.departed && !g.isBeneath(dir.Inode, f.top)
 }
 
 // isBeingTraced goes before a directory's ".." is used, which is out of date if the host has moved it.

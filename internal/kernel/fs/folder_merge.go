@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -44,7 +45,7 @@ func (b *batchMerge) step(t *node.Task, g *gateway, f *folder) error {
 		b.transitions = append(b.transitions, b.due[0].transitions...)
 	}
 	b.freeze.thaw(g)
-	tellWatchers(t.Node, g.narrate(b.transitions))
+	tellWatchers(t.Node, g.narrate(f, b.transitions))
 	return nil
 }
 
@@ -96,6 +97,7 @@ func (m *listingMerge) asked() uint64 {
 
 func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 	if !m.begun {
+		m.giveBareNames(f)
 		if m.listing.Errno != 0 && m.question != nil || !m.findDirectory(t.Node, g, f) {
 			return nil
 		}
@@ -236,6 +238,7 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 	n, l, d := t.Node, m.listing, g.files.Get(m.dir).directory
 	g.clock++
 	m.resolveDoubts(d)
+	g.files.Get(m.dir).resumeStories(l)
 	isNews, added := d.news.admits(f.number, m.asked()), 0
 	differences := m.differences(n, g, f)
 	for _, diff := range differences {
@@ -244,6 +247,7 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 			d.pending[diff.name] = pendingName{pending.change, true}
 		} else if !isNews || !g.isFree(n, at) || !m.change(n, g, f, at, diff.stat) {
 			g.doubt(n, f, at)
+			g.files.Get(m.dir).keepStory(n, diff.name, l.Stories[diff.name])
 		} else {
 			added += count(diff.stat != nil)
 			d.news.note(f.number, g.clock)
@@ -254,6 +258,7 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 	for i := range l.Entries {
 		e := &l.Entries[i]
 		if had := sh.entry(e.Name); had.exists() && had.Inode == g.recognise(f, &e.Stat) {
+			g.takeStory(n, had.Inode, &e.Stat, l.Stories[e.Name])
 			g.refresh(t, &m.refreshes, f, had.Inode, &e.Stat, m.asked())
 		}
 	}
@@ -290,7 +295,7 @@ func (g *gateway) isFree(n *node.Node, at hostName) bool {
 // change makes a name stand for what it does on the host, and reports whether that could be decided.
 func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, stat *foldermsg.Stat) bool {
 	var now Entry
-	changedAt := m.listing.Stat.Ctime
+	changedAt := cmp.Or(m.listing.Stat.Ctime, n.Date()) // a directory that has gone has no Stat
 	if stat != nil {
 		name := g.recognise(f, stat)
 		switch {
@@ -299,9 +304,12 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 		case !g.isDirectory(name):
 			file := g.files.Get(name)
 			file.renamed = file.seen.Version != stat.Version
-		case g.isBeneath(at.Dir, name): // it is mounted within itself, or the names above are out of date
+		case g.isBeneath(at.Dir, name) && (name == at.Dir || g.isBeneath(name, f.top)):
+			if m.question == nil { // the names above are out of date. If the host says so again, it is mounted within itself
+				g.doubtPath(n, f, at)
+			}
 			return true
-		case g.isMoving(at.Dir), !m.uproot(n, g, name):
+		case g.isMoving(at.Dir), !g.detachFrom(n, f, at.Dir, name), !m.uproot(n, g, name):
 			return false
 		}
 
@@ -323,6 +331,30 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 	} else if g.hasLeft(old.Inode) { // its other names are in directories that have left
 		g.traceHeld(n, old.Inode)
 	}
+	if now.isDir() && g.files.Look(now.Inode).directory.lostAt != 0 {
+		for _, dir := range g.watchedBeneath(n, now.Inode) { // the server may have lost sight of them on the way
+			g.list(n, f, dir, true).again = true
+		}
+	}
+	return true
+}
+
+// detachFrom reports whether a directory is no longer beneath another, which the host has beneath it. Some name between the two is
+// out of date. So it takes away the first, and has the host asked about that.
+func (g *gateway) detachFrom(n *node.Node, f *folder, dir, above node.Name) bool {
+	if !g.isBeneath(dir, above) {
+		return true
+	}
+	for g.files.Look(dir).parent() != above {
+		dir = g.files.Look(dir).parent()
+	}
+	at := g.files.Look(dir).names[0]
+	if !g.isFree(n, at) {
+		return false
+	}
+	g.putName(n, at, Entry{})
+	g.disown(n, f, dir, true)
+	g.doubt(n, f, at)
 	return true
 }
 
@@ -365,24 +397,25 @@ func (g *gateway) putName(n *node.Node, at hostName, e Entry) (nameless bool) {
 func (g *gateway) disown(n *node.Node, f *folder, name node.Name, moved bool) {
 	g.traceHeld(n, name)
 	file := g.files.Get(name)
-	follows := moved && isWatched(n, name)
+	follows := (moved || file.directory == nil && file.links > 1) && (isWatched(n, name) || file.directory != nil && len(g.watchedBeneath(n, name)) > 0)
 	if follows {
 		g.trace(n, f, name).follows = true
 	}
 	if file.directory == nil {
 		if !follows {
-			g.tellNameless(n, f, name)
+			g.tellNameless(n, f, name, 0)
 		}
 		return
 	}
-	g.orphans, file.directory.lostAt = g.appendKnown(g.orphans, name), g.clock
+	file.directory.departed = false
+	g.orphans = g.appendKnown(g.orphans, name)
 	postRecalls(n, name)
 }
 
-// tellNameless lets the inode of a file with no name go, once it is closed.
-func (g *gateway) tellNameless(n *node.Node, f *folder, name node.Name) {
-	g.files.Get(name).links = 0
-	n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: setLinks{Nameless: true}})
+// tellNameless lets the inode of a file with no name go, once it is closed. links are those that it has outside the folder.
+func (g *gateway) tellNameless(n *node.Node, f *folder, name node.Name, links uint32) {
+	g.files.Get(name).links = links
+	n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: setLinks{Links: links, Nameless: true}})
 }
 
 // postRecalls takes back the names of a directory that cannot be found, and does not wait for that.

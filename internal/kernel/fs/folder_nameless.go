@@ -15,7 +15,7 @@ import (
 //
 // Invariant: that sharing never costs a job the file. The host's version replaces the chip's only together with its bytes.
 //
-// The descriptor goes with its server. That is a Problem unless the file is known to be the chip's alone.
+// The descriptor goes with its server. That is a Problem unless the file is known to be the chip's alone, or the next server has Kept it.
 
 // A sharing is what the gateway knows of the host's part in such a file.
 type sharing struct {
@@ -25,14 +25,23 @@ type sharing struct {
 	users   foldermsg.Users
 	// behind says that the host has bytes in it which the chip has yet to fetch.
 	behind bool
+	// presumed says that it has kept its bytes through a new ctime. They are not trusted once it has a name again.
+	presumed bool
 	// severed says that it was given up while it was open, before the Result of its removal had told its users.
 	severed bool
+	// unborn says that it had yet to be made on the host then, so no program there can have been cut off unseen.
+	unborn bool
+	// keptIn is the last term whose server has had its descriptor from an earlier one.
+	keptIn uint64
 }
 
-// mayBeShared gives the benefit of a doubt only to a temporary file: one that guests have both made and removed.
+// isTemporary reports whether guests have both made and removed a file.
+func (file *hostFile) isTemporary() bool { return file.removed && !file.isTheHosts() }
+
 func (file *hostFile) mayBeShared() bool {
-	s, temporary := file.sharing, file.removed && !file.isTheHosts()
-	return file.isRegular() && (s.behind || s.users == foldermsg.SomeUsers || s.users == foldermsg.UnknownUsers && !temporary)
+	s := file.sharing
+	unseen := s.users == foldermsg.UnknownUsers || s.users == foldermsg.HiddenUsers && s.unborn
+	return file.isRegular() && (s.behind || s.users != foldermsg.NoUsers && !(unseen && file.isTemporary()))
 }
 
 // isShared reports whether a file is open, and either the host may have it open too or only the host has its bytes.
@@ -60,6 +69,13 @@ func (g *gateway) releaseRemoved(n *node.Node, f *folder) {
 		if file == nil || file.released {
 			continue
 		}
+		if f.lingers && file.isTemporary() && file.sharing.users == foldermsg.HiddenUsers {
+			if f.absence.missed = true; f.absence.adrift == nil {
+				f.absence.adrift = map[node.Name][]blame{}
+			}
+			f.absence.adrift[name] = g.blamesIfShared(f, name, file.opens)
+			continue
+		}
 		if len(file.names) == 0 {
 			g.sever(f, name)
 		}
@@ -69,10 +85,21 @@ func (g *gateway) releaseRemoved(n *node.Node, f *folder) {
 	}
 }
 
+// takeRemoved is for the removed files that a new server holds. Guests may have closed them since.
+func (f *folder) takeRemoved(n *node.Node, kept []foldermsg.Handle) {
+	for _, handle := range kept {
+		delete(f.absence.adrift, fileOf(handle))
+		if file := gatewayPart.Of(n).files.Get(fileOf(handle)); file != nil {
+			file.sharing.keptIn = f.journal.term
+		}
+		f.hold(n, []node.Name{fileOf(handle)})
+	}
+}
+
 // sever is for an open file with no name that no server holds.
 func (g *gateway) sever(f *folder, name node.Name) {
 	if file := g.files.Get(name); g.unanswered(file.sharing.removal) {
-		file.sharing.severed = true
+		file.sharing.severed, file.sharing.unborn = true, file.sharing.unborn || file.seen.ID == foldermsg.FileID{}
 	} else {
 		g.blameIfShared(f, name, file.opens...)
 	}
@@ -82,6 +109,19 @@ func (g *gateway) sever(f *folder, name node.Name) {
 func (g *gateway) severIfReleased(f *folder, name node.Name) {
 	if file := g.files.Look(name); file != nil && file.released && g.unanswered(file.sharing.removal) {
 		g.sever(f, name)
+	}
+}
+
+// doWithout is for a dispensable change that the server could not make. Guests may have closed its file since, and then nothing has severed that.
+func (g *gateway) doWithout(n *node.Node, f *folder, c *change) {
+	name := c.files[0]
+	file := g.files.Look(name)
+	givesUp := file != nil && !file.released && !isUnfetched(n, name)
+	if neverMade := c.message.Number > f.journal.answered; givesUp || neverMade {
+		g.blameIfShared(f, name, mountRead{Mount: c.mount})
+	}
+	if givesUp {
+		g.release(n, name) // the host's version lacks this change, and must never replace the chip's
 	}
 }
 
@@ -102,14 +142,32 @@ func (g *gateway) takeUsers(f *folder, c *change, result *foldermsg.Result) {
 
 // blameIfShared tells some jobs that they and the host no longer have one file.
 func (g *gateway) blameIfShared(f *folder, name node.Name, uses ...mountRead) {
+	for _, b := range g.blamesIfShared(f, name, uses) {
+		g.report(b.mount, b.problem, "")
+	}
+}
+
+func (g *gateway) blamesIfShared(f *folder, name node.Name, uses []mountRead) (blames []blame) {
 	file := g.files.Look(name)
 	if file == nil || !file.mayBeShared() {
-		return
+		return nil
 	}
 	for _, use := range uses {
-		g.report(use.Mount, fmt.Sprintf("the job and a program on the host may have both had a file open, %q, that lost its name and then the folder's server: "+
-			"neither has seen what the other wrote there since", g.lastPath(f, file)), "")
+		if g.isNamedElsewhereFor(use.Mount, f, file) {
+			continue
+		}
+		blames = append(blames, blame{use.Mount, fmt.Sprintf("the job and a program on the host may have both had a file open, %q, that lost its name and then the folder's server: "+
+			"neither has seen what the other wrote there since", g.lastPath(f, file))})
 	}
+	return blames
+}
+
+// isNamedElsewhereFor reports whether a mount is known to be of a folder other than f, in which a file has a name.
+func (g *gateway) isNamedElsewhereFor(mount uint32, f *folder, file *hostFile) bool {
+	return slices.ContainsFunc(g.folders, func(other *folder) bool {
+		_, mounted := other.terms[mount]
+		return mounted && other != f && g.isIn(other, file)
+	})
 }
 
 // lastPath names a file for the user, although it may have lost its name.
@@ -155,27 +213,34 @@ func (c *rollCall) step(t *node.Task, g *gateway, f *folder) error {
 		q := c.questions[0]
 		if err := q.wait(t); err == node.ErrWait {
 			return err
-		} else if err == abi.ESTALE && g.hasLeft(q.subject) {
+		} else if err == abi.ESTALE && g.hasLeft(q.subject) && g.files.Look(q.subject).sharing.keptIn != f.journal.term {
 			g.sever(f, q.subject)
 		}
 	}
 	return nil
 }
 
-// hasLeft reports whether a regular file still has its record, but is in no folder.
+// hasLeft reports whether a regular file still has its record, but is in no folder, or not in one that holds it.
 func (g *gateway) hasLeft(name node.Name) bool {
 	file := g.files.Look(name)
-	return file != nil && file.isRegular() && !file.released && file.moving == 0 && !slices.ContainsFunc(g.folders, func(f *folder) bool {
-		_, beneath := g.nameIn(f, file)
-		return beneath
-	})
+	return file != nil && file.isRegular() && !file.released && file.moving == 0 &&
+		(!g.isInSomeFolder(file) || slices.ContainsFunc(g.folders, func(f *folder) bool { return f.held[name] > 0 && !g.isIn(f, file) }))
 }
 
-// takeNameless brings an open file that is in no folder up to date with what its server has seen of it.
+func (g *gateway) isIn(f *folder, file *hostFile) bool {
+	_, beneath := g.nameIn(f, file)
+	return beneath
+}
+
+func (g *gateway) isInSomeFolder(file *hostFile) bool {
+	return slices.ContainsFunc(g.folders, func(f *folder) bool { return g.isIn(f, file) })
+}
+
+// takeNameless brings an open file that no Listing tells of up to date with what its server has seen of it.
 func (g *gateway) takeNameless(t *node.Task, round *node.Round, f *folder, name node.Name, stat *foldermsg.Stat) error {
 	switch file := g.files.Look(name); {
-	case round.Len() > 0 || !g.hasLeft(name):
-	case g.unanswered(file.lastChange):
+	case round.Len() > 0 || file == nil || !file.isRegular() || file.released:
+	case file.moving > 0 || g.unanswered(file.lastChange):
 		g.files.Get(name).overlooked = true
 	case hasOtherBytes(file.seen.Version, stat.Version):
 		g.fetch(t.Node, f, name).forOpenFile = true

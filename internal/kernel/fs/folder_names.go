@@ -95,12 +95,14 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 			return err
 		}
 	}
-	if f == nil {
+	if linked := g.files.Look(moved.Inode); f == nil || c.op == foldermsg.Link && (linked == nil || linked.released) {
 		return abi.ENOENT
 	} else if g.isBeneath(c.names[1].Dir, moved.Inode) || g.isBeneath(c.names[0].Dir, c.entries[1].Inode) {
 		return abi.EINVAL // the host has moved a directory since the call looked
 	} else if !f.reachable() && f.expectsServer(t) {
 		return g.awaitServer(t, f)
+	} else if !f.reachable() && c.names[0] == (hostName{}) { // the descriptor has gone with its server
+		return abi.ENOENT
 	}
 	entry := &change{
 		message: foldermsg.Change{Op: c.op, Mode: c.mode | moved.Type, Mtime: c.mtime, LinkTarget: moved.Target},
@@ -108,6 +110,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	}
 	for i, target := range entry.targets() {
 		if c.names[i] == (hostName{}) {
+			target.Handle = handleFor(entry.files[i])
 			continue
 		}
 		var err error
@@ -116,10 +119,11 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		} else if err != nil {
 			return err
 		}
+		target.Fills = f.filledMode(n, Ref{c.volume, c.names[i].Dir})
 	}
 	entry.message.Awaited, entry.message.Stake = f.reachable(), c.stake(f)
 	if c.op == foldermsg.Create {
-		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target}
+		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target, shift: f.absence.shift}
 		if moved.isDir() {
 			file.directory, file.links = &hostDirectory{listed: true}, 1
 		}

@@ -41,6 +41,8 @@ type hostFile struct {
 	overtaken bool
 	account   foldermsg.Account
 	seen      foldermsg.State
+	// shift is the one by which the inode has its times.
+	shift foldermsg.Shift
 	// content names the bytes of that version, if the inode has been given them.
 	content     image.Hash
 	mode, links uint32
@@ -50,9 +52,9 @@ type hostFile struct {
 	names  []hostName
 
 	lastChange changeRef
-	// refusal is the last of a Result, and refusedFor the mount whose change that was.
+	// refusal is the last of a Result, and refusedFor has the mounts of that change, with all that are left of earlier refused ones.
 	refusal    abi.Errno
-	refusedFor uint32
+	refusedFor []uint32
 	// noRoom is likewise, and noRoomAt its change.
 	noRoom   abi.Errno
 	noRoomAt changeRef
@@ -64,18 +66,31 @@ type hostFile struct {
 	// reads and opens have the last of each mount.
 	reads, opens []mountRead
 	sharing      sharing
+	// spared says that its home has found it nameless and unused while it was held. An open tells the gateway first, and would
+	// never catch a file that the host keeps replacing if each version were released under it.
+	spared bool
 	// overlooked says that the host has told of another version while the chip had changes on their way.
 	overlooked bool
 	// renamed and relinked say that the host has given it a name, or another count of links, since it was last refreshed.
 	// Either explains a new ctime.
 	renamed, relinked bool
+	// story is that of the Listing which is refreshing it.
+	story foldermsg.Story
+	// unclosed says that watchers have been told of a write of the host's, and not of its close.
+	unclosed bool
+	// lostLast says that the links that the host last took from it, while something was watched, were all that it had.
+	lostLast bool
 
 	written  bool // it is among some folder's written files
 	released bool
+	// held is as in a foldermsg.Target.
+	held bool
 	// removed says that a guest has removed its last link, and mapped that one has mapped it at some time.
 	removed, mapped bool
 
 	directory *hostDirectory
+	// untold has the stories of a directory's names that are in doubt.
+	untold map[string]foldermsg.Story
 }
 
 func (*hostFile) Settled() bool { return true }
@@ -158,7 +173,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 	s, name := part.Of(n), n.NewName()
 	file := &hostFile{
 		account: f.name.Account, seen: foldermsg.State{Version: stat.Version}, content: stat.Content, mode: stat.Mode, links: stat.Links,
-		target: stat.Target, number: max(1, number),
+		target: stat.Target, number: max(1, number), shift: stat.Shift,
 	}
 	file.news.note(f.number, g.clock)
 	g.files.Set(name, file)
@@ -185,7 +200,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 // addName gives a file a name, in the records alone.
 func (g *gateway) addName(name node.Name, at hostName) {
 	if file := g.files.Get(name); file != nil {
-		file.names = append(file.names, hostName{at.Dir, strings.Clone(at.Name)})
+		file.names, file.removed = append(file.names, hostName{at.Dir, strings.Clone(at.Name)}), false
 	}
 }
 
@@ -196,6 +211,9 @@ func (g *gateway) dropName(name node.Name, at hostName) bool {
 		return false
 	}
 	file.names = slices.DeleteFunc(file.names, func(had hostName) bool { return had == at })
+	if file.directory != nil {
+		file.directory.lostAt = g.clock
+	}
 	if file.sharing.lastName = (hostName{}); len(file.names) == 0 {
 		file.sharing.lastName = hostName{at.Dir, strings.Clone(at.Name)}
 	}
@@ -232,17 +250,17 @@ func (g *gateway) nameIn(f *folder, file *hostFile) (hostName, bool) {
 	return hostName{}, false
 }
 
-// folderOf returns the folder through which an open file can be reached, or nil. That is its own, unless another job has moved it
-// out of that and into another folder.
+// folderOf returns the folder through which an open file can be reached, or nil. That is its own, unless its server has neither a
+// path nor a descriptor. The names in a folder that has no job may be long out of date.
 func (g *gateway) folderOf(r Ref) *folder {
 	own, file := g.folder(r.Volume.Number), g.files.Look(r.Inode)
 	has := func(f *folder) bool {
 		_, beneath := g.nameIn(f, file)
 		return beneath || r.Inode == f.top
 	}
-	if file == nil || own != nil && has(own) {
+	if file == nil || own != nil && (has(own) || own.isHolding(r.Inode)) {
 		return own
-	} else if i := slices.IndexFunc(g.folders, has); i >= 0 {
+	} else if i := slices.IndexFunc(g.folders, func(f *folder) bool { return has(f) && (own == nil || f.mounts > 0) }); i >= 0 {
 		return g.folders[i]
 	}
 	return own
@@ -299,7 +317,7 @@ func (g *gateway) target(f *folder, name node.Name) (target foldermsg.Target, er
 	if g.presume(&target, file, file.lastChange); file.moving > 0 {
 		err = errBusy
 	}
-	target.Follows = target.Follows && file.lastChange.folder == f.number
+	target.Follows, target.Held = target.Follows && file.lastChange.folder == f.number, file.held
 	return target, err
 }
 
@@ -337,6 +355,10 @@ type liveInode struct {
 	nameless bool
 	// neverFetched says that it has been Unfetched from the start.
 	neverFetched bool
+	// restless is as in folder_restless.go.
+	restless bool
+	// filler is the mount that has made it read-only from the start, or 0: see folder_filling.go.
+	filler uint32
 	// gaps are those of its Content.
 	gaps foldermsg.Gaps
 	// flushes counts those that it has sent, and fetching the calls that wait for its bytes.
@@ -409,8 +431,22 @@ type noteUnused struct{ Inode node.Name }
 
 func (u noteUnused) Serve(t *node.Task) (any, error) {
 	g := gatewayPart.Of(t.Node)
-	if file := g.files.Look(u.Inode); file != nil && len(file.names) == 0 && !file.released {
+	switch file := g.files.Look(u.Inode); {
+	case file == nil || len(file.names) > 0 || file.released:
+	case g.isHeldApartFrom(nil, u.Inode):
+		g.files.Get(u.Inode).spared = true
+	default:
 		g.release(t.Node, u.Inode)
 	}
 	return nil, nil
+}
+
+// endSparing follows the end of a hold, and reports whether that was all that kept a file.
+func (g *gateway) endSparing(name node.Name) bool {
+	if file := g.files.Look(name); file == nil || !file.spared || g.isHeldApartFrom(nil, name) {
+		return false
+	}
+	file := g.files.Get(name)
+	file.spared = false
+	return len(file.names) == 0 && !file.released
 }

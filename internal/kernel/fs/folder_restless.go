@@ -1,6 +1,9 @@
 package fs
 
 import (
+	"slices"
+
+	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
@@ -9,18 +12,24 @@ import (
 // has seen elsewhere.
 //
 // Invariant: no name of such a directory is granted, and each call that uses one first has the server report all that it has been
-// notified of. So a job sees the host's changes in order.
+// notified of. So it is with the attributes of a file that is open. Hence those show the host's changes in order.
+//
+// A read does not wait so. Each would find a new version and fetch all of it, and the reader of a growing log would never reach its end.
 
-// takeRestless returns ErrWait until the grants of the directories are back.
-func (g *gateway) takeRestless(t *node.Task, f *folder, dirs []foldermsg.FileID, z *freeze) error {
-	if len(z.dirs) == 0 {
-		before := f.restless
-		f.restless = map[foldermsg.FileID]bool{}
-		for _, id := range dirs {
-			f.restless[id] = true
-			if known := g.inodes.Look(hostKey{f.name.Account, id}); known != nil && !before[id] && g.isDirectory(known.name) {
-				z.add(t, known.name)
-			}
+func init() { codec.Register(markRestless{}, (*checkRestless)(nil), hasCalmed{}) }
+
+// takeRestless returns ErrWait until the grants of the files are back.
+func (g *gateway) takeRestless(t *node.Task, f *folder, files []foldermsg.FileID, z *freeze) error {
+	before := f.restless
+	f.restless = map[foldermsg.FileID]bool{}
+	for _, id := range files {
+		f.restless[id] = true
+		switch known := g.inodes.Look(hostKey{f.name.Account, id}); {
+		case known == nil || before[id]:
+		case g.isDirectory(known.name):
+			z.add(t, known.name)
+		default:
+			z.round.Ask(t, known.name.Home, &update{File: Ref{f.volume(), known.name}, Edit: markRestless{}})
 		}
 	}
 	if err := z.round.Wait(); err != nil {
@@ -51,4 +60,46 @@ func (w *listWait) awaitPresent(t *node.Task, dir *Ref) error {
 		return node.ErrWait
 	}
 	return nil
+}
+
+// markRestless is the Edit for a regular file. Its mark stays until a call finds that it has calmed.
+type markRestless struct{}
+
+func (markRestless) apply(_ *node.Task, in *inode) (any, error) {
+	in.live.restless = true
+	return nil, nil
+}
+
+func (in *inode) isRestless() bool { return in.live != nil && in.live.restless }
+
+// checkRestless is what the home of a file with that mark asks of the gateway, for each call.
+type checkRestless struct {
+	File Ref
+	// ForRead asks only whether it has calmed.
+	ForRead bool
+
+	check checkFolder
+}
+
+func (r *checkRestless) Serve(t *node.Task) (any, error) {
+	if !r.ForRead {
+		r.check.Folder = r.File.Volume.Number
+		if _, err := r.check.Serve(t); err == node.ErrWait {
+			return nil, err
+		}
+	}
+	g := gatewayPart.Of(t.Node)
+	if file := g.files.Look(r.File.Inode); file != nil && slices.ContainsFunc(g.folders, func(f *folder) bool { return f.restless[file.seen.ID] }) {
+		return nil, nil
+	}
+	return hasCalmed{r.File.Inode}, nil
+}
+
+// hasCalmed takes effect on arrival, and so before any later mark.
+type hasCalmed struct{ Inode node.Name }
+
+func (c hasCalmed) Install(n *node.Node) {
+	if in := part.Of(n).inodes.Get(c.Inode); in != nil {
+		in.live.restless = false
+	}
 }

@@ -68,7 +68,7 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 		}
 		return
 	case foldermsg.AskDate:
-		n.TellClient(peer, foldermsg.Date{Now: n.Date(), Mounts: len(g.mounts)})
+		askDate(n, peer, m)
 		return
 	case foldermsg.GetBacklog:
 		g.tellBacklog(n, peer, m.Folder)
@@ -119,12 +119,18 @@ type fromServer struct {
 	merge  *batchMerge
 	freeze freeze
 	round  node.Round
+	latest node.LatestDate
 }
 
 func (r *fromServer) Serve(t *node.Task) (any, error) {
 	n, g := t.Node, gatewayPart.Of(t.Node)
 	f := g.open(n, r.folder)
 	if serve, offers := r.message.(foldermsg.Serve); offers || r.message == nil {
+		if offers || len(f.servers) > 1 { // a term may begin
+			if err := r.latest.Step(t); err != nil {
+				return nil, err
+			}
+		}
 		if err := gatherReads(t, f, &r.round); err != nil {
 			return nil, err
 		}
@@ -134,6 +140,9 @@ func (r *fromServer) Serve(t *node.Task) (any, error) {
 			g.detach(n, f, r.peer)
 		}
 		return nil, nil
+	}
+	if m, is := r.message.(foldermsg.Viewed); is {
+		g.takeView(n, f, r.peer, m.View)
 	}
 	if f.servers[0] != r.peer {
 		return nil, nil
@@ -150,6 +159,8 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 	case foldermsg.Synced:
 		f.journal.dropThrough(n, min(m.Through, f.journal.heard))
 		g.tidy(n, f)
+	case foldermsg.Shifted:
+		f.absence.shift = m.By
 	case foldermsg.Unsynced:
 		f.journal.failure, f.journal.failedThrough = m.Errno, f.journal.heard
 		g.changed.WakeAll()
@@ -186,7 +197,10 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		name := fileOf(m.File)
 		if file := g.files.Get(name); file != nil && r.round.Len() == 0 {
 			file.sharing.users, file.sharing.behind = cmp.Or(m.Users, file.sharing.users), hasOtherBytes(file.seen.Version, m.Stat.Version)
-			if m.Silent && g.hasLeft(name) {
+			// A new ctime may be all that shows a rewrite. The old bytes stay until the new ones are here.
+			doubtful := m.Stat.Links > 0 && !isUnfetched(n, name) &&
+				(file.sharing.presumed || file.seen.Version != m.Stat.Version && !g.unanswered(file.lastChange))
+			if (m.Silent || doubtful) && g.hasLeft(name) {
 				g.fetch(n, f, name).forOpenFile = true
 			}
 			if m.InFolder && (g.hasLeft(name) || !f.name.Sparse) { // the chip may have that name from another folder
@@ -198,6 +212,10 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		return g.takeRestless(t, f, m.Dirs, &r.freeze)
 	case foldermsg.Probed:
 		f.answer(m.Question, m.Errno, nil)
+	case foldermsg.ModeProbed:
+		f.answer(m.Question, 0, m.Refusal)
+	case foldermsg.KeptRemoved:
+		f.takeRemoved(n, m.Files)
 	case foldermsg.Kept:
 		g.takeKept(n, f, m.Files)
 	case foldermsg.Held:
@@ -254,7 +272,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 
 func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 	served := f.servers[0] == peer
-	delete(f.naming.tops, peer)
+	delete(f.offers, peer)
 	f.servers = slices.DeleteFunc(f.servers, func(other machine.Peer) bool { return other == peer })
 	if served {
 		g.loseLocks(f)
@@ -282,7 +300,12 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 	j := &f.journal
 	same := j.term - min(j.term, j.mixedThrough)
 	j.term, f.toldIdle, f.sendTimer = j.term+1, false, nil
-	n.TellClient(f.servers[0], foldermsg.Serving{Journal: j.name, Term: j.term, SameLedgers: same, Synced: j.synced, Sent: j.everSent, Date: n.Date()})
+	n.TellClient(f.servers[0], foldermsg.Serving{
+		Journal: j.name, Term: j.term, SameLedgers: same, Synced: j.synced, Sent: j.everSent,
+		Date: n.Date(), Shift: f.absence.shift, KeepShift: same > 0 && f.keepsShift(),
+	})
+	f.tellLimits(n, nil)
+	g.checkViews(f)
 	g.pump(n)
 }
 

@@ -45,6 +45,7 @@ func SyncFolders(t *node.Task, round *node.Round, volumes []Volume, depth Depth)
 		answer, _ := round.Answer(i)
 		report, _ := answer.(FolderReport)
 		all.Problems, all.Notes = append(all.Problems, report.Problems...), append(all.Notes, report.Notes...)
+		all.Borrowed = append(all.Borrowed, report.Borrowed...)
 	}
 	return all, nil
 }
@@ -109,7 +110,7 @@ type syncFolder struct {
 
 func (r *syncFolder) Serve(t *node.Task) (any, error) {
 	answer, err := r.step(t)
-	if file := gatewayPart.Of(t.Node).files.Look(r.File); err == nil && file != nil && file.refusal != 0 && file.refusedFor == r.Volume.Mount {
+	if file := gatewayPart.Of(t.Node).files.Look(r.File); err == nil && file != nil && slices.Contains(file.refusedFor, r.Volume.Mount) {
 		return nil, file.refusal
 	}
 	return answer, err
@@ -130,7 +131,7 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 		r.through = j.last
 	}
 	if r.Visiting && f.isDeserted() {
-		return nil, nil
+		return deserted{}, nil
 	}
 	if !r.gathered {
 		r.gathered, r.holders = true, slices.Clone(f.holders)
@@ -168,7 +169,7 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	if err := g.judgeSuspects(t, f, r.Volume.Mount, &r.reads); err != nil {
 		return nil, err
 	}
-	return FolderReport{slices.Clone(report.Problems), slices.Clone(report.Notes)}, nil
+	return FolderReport{slices.Clone(report.Problems), slices.Clone(report.Notes), slices.Clone(report.Borrowed)}, nil
 }
 
 // A Syncer is a file of the host's that is not of the tree: a job's output.
@@ -307,7 +308,7 @@ func (w *followUp) awaitQuestions(t *node.Task, f *folder) error {
 	if w.stage == 0 {
 		w.stage, w.listers = 1, inOrder(f.listers)
 	}
-	if w.stage == 1 && f.tracing > 0 || slices.ContainsFunc(w.listers, func(l *lister) bool { return !l.done }) {
+	if w.stage == 1 && f.tracing > 0 || slices.ContainsFunc(w.listers, (*lister).isUnderWay) {
 		return changed.Wait(t)
 	}
 	if w.stage == 1 {

@@ -54,6 +54,48 @@ func (w *listWait) stepFor(t *node.Task, at place) error {
 	return g.changed.Wait(t)
 }
 
+// shut is for a directory that a guest has made unsearchable. The host is to refuse its names.
+func (g *gateway) shut(n *node.Node, dir node.Name) {
+	if g.isDirectory(dir) {
+		d := g.files.Get(dir).directory
+		for _, c := range d.checks {
+			d.distrust(c.Folder)
+		}
+		postRecalls(n, dir)
+	}
+}
+
+func (m *listingMerge) giveBareNames(f *folder) {
+	if m.question != nil && m.listing.HasBareNames() {
+		if l := f.listers[m.question.subject]; l != nil && l.question == m.question {
+			l.bare = m.listing
+		}
+	}
+}
+
+// barePage lists a directory that may be read and not searched. Its names stand for no inodes, so they are given its own.
+func (l *lister) barePage(n *node.Node, after uint64) (p page) {
+	g, own := gatewayPart.Of(n), Entry{Inode: l.dir, Type: abi.S_IFDIR}
+	if after < dotPosition {
+		p.add(dotPosition, ".", own)
+	}
+	if sh := part.Of(n).shards.Look(l.dir); after < parentPosition && sh != nil {
+		p.add(parentPosition, "..", sh.entry(".."))
+	}
+	g.addNumbers(p.Names)
+	for position := max(after+1, firstChild); position-firstChild < uint64(len(l.bare.Entries)); position++ {
+		e := &l.bare.Entries[position-firstChild]
+		if !isEntryName(e.Name) {
+			continue
+		} else if !p.add(position, e.Name, Entry{Inode: l.dir, Type: e.Stat.Mode & abi.S_IFMT}) {
+			break
+		}
+		p.Names[len(p.Names)-1].Number = e.Stat.ID.Inode
+	}
+	n.Charge(64 * len(p.Names))
+	return p
+}
+
 // refusalByName returns, once, the error with which the host has answered the List by name that was waited for.
 func (w *listWait) refusalByName(dir node.Name) error {
 	if l := w.lister; l != nil && l.done && l.dir == dir {

@@ -19,6 +19,11 @@ func CheckVisited(t *node.Task, round *node.Round, volumes []Volume) (current bo
 	for _, v := range volumes[round.Len():] {
 		round.Ask(t, v.Anchor, &checkFolder{Folder: v.Number, Mount: v.Mount, Visiting: true})
 	}
+	return awaitVisit(round)
+}
+
+// awaitVisit reports whether no folder was deserted.
+func awaitVisit(round *node.Round) (bool, error) {
 	if err := round.Wait(); err != nil {
 		return false, err
 	}
@@ -32,10 +37,10 @@ func CheckVisited(t *node.Task, round *node.Round, volumes []Volume) (current bo
 }
 
 // SyncVisited is SyncFolders, to Visible, for a visitor. Changes to a deserted folder get as far as its journal.
-func SyncVisited(t *node.Task, round *node.Round, volumes []Volume) error {
+func SyncVisited(t *node.Task, round *node.Round, volumes []Volume) (shown bool, _ error) {
 	TellOpenFiles(t.Node)
 	for _, v := range volumes[round.Len():] {
 		round.Ask(t, v.Anchor, &syncFolder{Volume: v, Depth: Visible, Visiting: true})
 	}
-	return round.Wait()
+	return awaitVisit(round)
 }

@@ -36,6 +36,13 @@ func (f *folder) watch(n *node.Node) {
 	}
 }
 
+func (f *folder) dismissServer(n *node.Node) {
+	if server := f.servers[0]; IsFolderServer(n, server, nil) {
+		n.TellClient(server, foldermsg.Dismissed{})
+		ReceiveFromServer(n, server, nil)
+	}
+}
+
 func (w *watchdog) Serve(t *node.Task) (any, error) {
 	n, f := t.Node, w.folder
 	if n.Now() < w.next {
@@ -44,12 +51,10 @@ func (w *watchdog) Serve(t *node.Task) (any, error) {
 	if f.watched = f.isAwaited(); !f.watched {
 		return nil, nil
 	}
-	server := f.servers[0]
 	if f.silent++; f.silent < mostSilentBeside || f.silent < mostSilent && len(f.servers) == 1 {
-		n.TellClient(server, foldermsg.Ping{})
-	} else if IsFolderServer(n, server, nil) {
-		n.TellClient(server, foldermsg.Dismissed{})
-		ReceiveFromServer(n, server, nil)
+		n.TellClient(f.servers[0], foldermsg.Ping{})
+	} else {
+		f.dismissServer(n)
 	}
 	w.next = n.Now() + pingPeriod
 	return nil, t.WakeAt(w.next)

@@ -55,6 +55,10 @@ func handleOf(d *caps.Description) *handle {
 }
 
 func (h *handle) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
+	if c.ForCopy && h.opened.Type == abi.S_IFREG {
+		a, err := part.Of(t.Node).acquire(t, &c.Ask, h.opened.Node, wantAsForRead)
+		return a.stat(h.opened.Ref), err
+	}
 	return part.Of(t.Node).statOf(t, &c.Ask, h.opened.Node)
 }
 
@@ -96,6 +100,11 @@ type Resizable interface {
 	EditInode(t *node.Task, e Edit) error
 }
 
+// A HostInode is another such file, which cannot be resized: a job's stdin.
+type HostInode interface {
+	EditOnHost(t *node.Task, c *caps.Call, e Edit) error
+}
+
 // editsSpace reports whether an Edit is one for EditSpace, and returns its limit.
 func editsSpace(e Edit) (limit caps.SizeLimit, is bool) {
 	switch e := e.(type) {
@@ -119,6 +128,8 @@ func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, file.EditSpace(t, &e.call, e.Edit)
 	} else if resizable {
 		return nil, file.EditInode(t, e.Edit)
+	} else if file, onHost := d.File().(HostInode); onHost {
+		return nil, file.EditOnHost(t, &e.call, e.Edit)
 	}
 	if h := handleOf(d); h != nil {
 		return e.applyTo(t, &h.opened)

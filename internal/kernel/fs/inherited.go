@@ -33,9 +33,9 @@ type inherited struct {
 	locks StreamLocks // of the description
 }
 
-// Inherit returns a capability with these flags, for a host's description of a file that this kernel has just opened. It uses the
+// Inherit returns a capability with these flags and this offset, for a host's description of a file that this kernel has just opened. It uses the
 // ticket up. A file that is no regular one on the chip, as in /proc, is returned as it is.
-func Inherit(n *node.Node, file caps.Ticket, flags uint32, host HostDescription) caps.Ticket {
+func Inherit(n *node.Node, file caps.Ticket, flags uint32, offset int64, host HostDescription) caps.Ticket {
 	d, _ := caps.Find(n, file.Cap)
 	if d == nil {
 		return file
@@ -44,7 +44,10 @@ func Inherit(n *node.Node, file caps.Ticket, flags uint32, host HostDescription)
 	if !isRegular {
 		return file
 	}
-	return caps.NewRoot(n, &inherited{handle: handle{opened: open.opened}, file: open, keeps: file, host: host}, flags|abi.O_LARGEFILE, d.Path())
+	root := caps.NewRoot(n, &inherited{handle: handle{opened: open.opened}, file: open, keeps: file, host: host}, flags|abi.O_LARGEFILE, d.Path())
+	d, _ = caps.Find(n, root.Cap)
+	d.Offset = offset
+	return root
 }
 
 // An inheritedCall is the state of a call that takes several others, each of which may be stepped again after it has ended.

@@ -174,7 +174,7 @@ func (s *state) makeInode(t *node.Task, dir Ref, mode uint32, owner cred.Owner) 
 		in.charge(t.Node, quotaWeight(0))
 	}
 	if in.setOwner(v.stored(owner)); v.Kind == Live {
-		in.live, in.Denied = &liveInode{gateway: v.Anchor}, v.deniedBy(mode)
+		in.live, in.Denied = &liveInode{gateway: v.Anchor, filler: v.fillerOf(mode)}, v.deniedBy(mode)
 	}
 	s.inodes.Set(r.Inode, in)
 	return r, in, nil

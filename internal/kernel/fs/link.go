@@ -68,6 +68,9 @@ type linking struct {
 	search    node.Round
 	backoff   backoff
 	rewrite   node.Ask
+	// These are for countAgain.
+	check   node.Ask
+	checked bool
 }
 
 func (p *Path) countLink(t *node.Task, to *Path) error {
@@ -92,6 +95,9 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 			err = abi.EPERM
 		default:
 			_, err = edit[any](t, &p.ask, p.found.Ref, addLinks{Count: 1})
+			if err == abi.ENOENT && p.found.Volume.Kind == Live && !p.byName() {
+				err = p.countAgain(t)
+			}
 		}
 		if err == nil || err == node.ErrWait {
 			return err
@@ -102,6 +108,18 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 			return cmp.Or[error](err, abi.EEXIST)
 		}
 	}
+}
+
+// countAgain is for an open file of a live folder that has no links. One that the host has only moved has none until it is traced.
+func (p *Path) countAgain(t *node.Task) error {
+	if l, v := allocate(&p.progress().linking), p.found.Volume; !l.checked {
+		if err := l.check.Do(t, v.Anchor, &checkFolder{Folder: v.Number}); err == node.ErrWait {
+			return err
+		}
+		l.checked, p.ask = true, node.Ask{}
+	}
+	_, err := edit[any](t, &p.ask, p.found.Ref, addLinks{Count: 1})
+	return err
 }
 
 // nameLink makes the new name, or returns what is there. ESTALE says that the old one no longer stands for the file.
@@ -134,9 +152,20 @@ func (p *Path) nameLink(t *node.Task, to *Path) (Entry, error) {
 		}
 	}
 	if p.found.Volume.Kind == Live { // its gateway knows all the names that it has in the folder
-		return Entry{}, abi.ENOENT
+		return linkHeld(t, to, file)
 	}
 	return Entry{}, abi.ESTALE
+}
+
+// linkHeld is nameLink for a file that has left its live folder. The server makes the link from its descriptor.
+func linkHeld(t *node.Task, to *Path, file Entry) (Entry, error) {
+	answer, err := changePlace[added](t, &to.ask, to.dir, to.name, func(at place) node.Request {
+		return &addName{At: at, Entry: file, From: new(place)}
+	})
+	if err == errBusy {
+		err = abi.ESTALE
+	}
+	return answer.Old, err
 }
 
 // findName answers with a place at which this kernel knows a file to be, or ENOENT. It is the least, whatever the order of the shelf.

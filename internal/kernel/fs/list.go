@@ -90,7 +90,10 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 	if err := r.outwait(t); err != nil {
 		return nil, err
 	}
-	if err := r.names.step(t, r.Dir, false); err != nil {
+	asked := r.names.lister
+	if err := r.names.step(t, r.Dir, false); err == abi.EACCES && asked != nil && asked.bare != nil {
+		return asked.barePage(n, r.After), nil
+	} else if err != nil {
 		return nil, err
 	}
 	sh, err := s.shard(n, r.Dir)

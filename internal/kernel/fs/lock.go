@@ -40,6 +40,8 @@ type lock struct {
 	Taker       int32 // the process that called flock
 	// Folder is the number of the live folder through which it was set, if any.
 	Folder uint32
+	// Job is that of the process which set it: see lock_output.go.
+	Job node.Name
 }
 
 func (l lock) overlaps(other lock) bool {
@@ -63,6 +65,7 @@ type lockTable struct {
 	locks   []lock
 	waiters node.Queue
 	bill    caps.Bill
+	outside fileNumber
 }
 
 // set gives a range its type, for one owner. It splits and joins that owner's other ranges.
@@ -138,8 +141,9 @@ type setLock struct {
 	Lock       lock
 	Test, Wait bool
 
-	wait *lockWait // once a process has had to wait
-	host *hostLockWait
+	wait    *lockWait // once a process has had to wait
+	host    *hostLockWait
+	outside fileNumber
 }
 
 func (r *setLock) Serve(t *node.Task) (any, error) {
@@ -178,6 +182,7 @@ func (r *setLock) step(t *node.Task) (any, error) {
 		return nil, abi.ENOLCK
 	}
 	lt.set(r.Lock)
+	lt.outside = cmp.Or(r.outside, lt.outside)
 	s.locksChanged(t.Node, r.File.key(), lt)
 	return nil, nil
 }
@@ -330,7 +335,8 @@ func lockable(n *node.Node, d *caps.Description, pid int32) (Ref, error) {
 type Flock struct {
 	Type int16 // abi.F_RDLCK and so on
 	Wait bool
-	PID  int32 // the caller
+	PID  int32     // the caller
+	Job  node.Name // the caller's
 
 	ask     node.Ask
 	outside *outsideLocking
@@ -346,7 +352,7 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EBADF
 	}
 	l := newLock(t.Node, d, 0, f.Type)
-	l.Whole, l.Taker = true, f.PID
+	l.Whole, l.Taker, l.Job = true, f.PID, f.Job
 	request := &setLock{File: file, Lock: l, Wait: f.Wait}
 	if isLockedOutside(d, 0) {
 		f.outside = cmp.Or(f.outside, &outsideLocking{request: *request})
@@ -360,6 +366,7 @@ type RecordLock struct {
 	Lock abi.Flock
 	// PID is the owner. If it is zero, the open file is.
 	PID        int32
+	Job        node.Name // the caller's
 	Test, Wait bool
 
 	size, ask node.Ask
@@ -415,6 +422,7 @@ func (r *RecordLock) resolve(t *node.Task, d *caps.Description) (lock, error) {
 		return lock{}, abi.EOVERFLOW
 	}
 	l := newLock(t.Node, d, r.PID, f.Type)
+	l.Job = r.Job
 	switch l.First = from + f.Start; {
 	case l.First < 0 || f.Len < 0 && l.First+f.Len < 0:
 		return lock{}, abi.EINVAL

@@ -40,9 +40,10 @@ func (ListLocks) Serve(t *node.Task) (any, error) {
 		if in := part.Of(t.Node).inodes.Look(file.Inode); in != nil && file.Volume.writable() {
 			number = cmp.Or(in.Number, number)
 		}
+		shown := cmp.Or(tables[file].outside, fileNumber{file.Volume.device(), number})
 		for _, l := range tables[file].locks {
 			held = append(held, HeldLock{
-				Device: file.Volume.device(), Inode: number, PID: cmp.Or(l.Owner.PID, l.Taker), Type: l.Type, Whole: l.Whole, First: l.First, Last: l.Last,
+				Device: shown.device, Inode: shown.inode, PID: cmp.Or(l.Owner.PID, l.Taker), Type: l.Type, Whole: l.Whole, First: l.First, Last: l.Last,
 			})
 		}
 	}

@@ -86,7 +86,7 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	sh, sl := r.claim.shard, r.claim.slot
-	if sh.phase == removed || r.Name == ".." && r.Dir.Volume.Kind == Live && isOrphan(t.Node, r.Dir) {
+	if sh.phase == removed || r.Name == ".." && r.Dir.Volume.Kind == Live && (isOrphan(t.Node, r.Dir) || leadsOut(t.Node, r.Dir)) {
 		return nil, r.claim.release(t, abi.ENOENT)
 	}
 	g := &grantNames{Dir: r.Dir.Inode, Entry: sl.entry}

@@ -27,6 +27,9 @@ type MountCall struct {
 	origins        [2]rootNamer
 	finders        [2]finder
 	system, change node.Ask
+	// forAll is what a remount of a tmpfs changes in every namespace.
+	forAll           *setSystem
+	trial, spreading node.Ask
 }
 
 // The places of the two paths.
@@ -83,7 +86,21 @@ func (m *MountCall) run(t *node.Task, walkFlags int, plan func(t *node.Task, on 
 			request.Given = m.Caller.givenTable(t.Node)
 		}
 	}
-	return m.change.Do(t, namespace.Home(m.namespace()), request)
+	if err := m.change.Do(t, namespace.Home(m.namespace()), request); err != nil || m.forAll == nil {
+		return err
+	}
+	return m.forAll.spread(t, &m.spreading)
+}
+
+// planForAll is the end of the plan of a remount that is permitted.
+func (m *MountCall) planForAll(t *node.Task, e remount, on *station) error {
+	if !e.OfSystem || e.Mount == 0 || !on.Volume.isTmpfs() {
+		return nil
+	}
+	if m.forAll = (&setSystem{Volume: on.Volume, ReadOnly: e.ReadOnly, Options: e.Options}); !e.ReadOnly {
+		return nil
+	}
+	return setSystem{Volume: on.Volume, Trial: true}.spread(t, &m.trial)
 }
 
 // hold keeps what a path has found alive for the edit.
@@ -168,11 +185,18 @@ func (m *MountCall) planRemount(t *node.Task, on *station) (mountEdit, error) {
 	if e.ReadOnly = m.Flags&abi.MS_RDONLY != 0; e.Mount == 0 {
 		return nil, abi.EINVAL
 	}
+	var resize *resizeTmpfs
 	err := e.permit(on.mount)
 	if err == nil && e.OfSystem && on.Volume.isTmpfs() {
-		e.Options, err = m.resizeTmpfs(t, on)
+		resize, e.Options, err = m.planResize(t, on)
 	}
-	return e, err
+	if err == nil {
+		err = m.planForAll(t, e, on)
+	}
+	if err != nil || resize == nil {
+		return e, err
+	}
+	return e, m.system.Do(t, on.Volume.Anchor, resize) // last, since it is not undone
 }
 
 func (m *MountCall) planPropagation(_ *node.Task, on *station) (mountEdit, error) {
@@ -247,7 +271,11 @@ func (m *MountCall) Unmount(t *node.Task) error {
 	return m.run(t, count(m.Flags&abi.UMOUNT_NOFOLLOW != 0)*abi.AT_SYMLINK_NOFOLLOW, func(_ *node.Task, on *station) (mountEdit, error) {
 		if on.descend(); m.Flags&abi.MNT_DETACH == 0 && on.sameMount(&m.paths[theTarget].mounts.root.station) && !on.mount.Pinned {
 			// As on Linux, to unmount one's own root is to make it read-only.
-			return remount{Mount: m.mountAt(on), Flags: on.mount.Flags, OfSystem: true, ReadOnly: true, By: m.Caller.Credentials}, nil
+			e := remount{Mount: m.mountAt(on), Flags: on.mount.Flags, OfSystem: true, ReadOnly: true, By: m.Caller.Credentials}
+			if e.permit(on.mount) != nil {
+				return e, nil // which fails at its home
+			}
+			return e, m.planForAll(t, e, on)
 		}
 		return unmount{m.mountAt(on), m.Flags&abi.MNT_DETACH != 0}, nil
 	})

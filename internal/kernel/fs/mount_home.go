@@ -136,7 +136,7 @@ func (r *changeMounts) change(t *node.Task, record *namespace.Record) error {
 	if err := record.Resize(n, len(next.Mounts)*mountBytes); err != nil && len(next.Mounts) > len(old.Mounts) {
 		return err
 	}
-	if r.Edit != (sweepMounts{}) {
+	if system, _ := r.Edit.(setSystem); r.Edit != (sweepMounts{}) && !system.Trial {
 		next.Changes++
 		part.Of(n).mountWatchers.WakeAll()
 	}

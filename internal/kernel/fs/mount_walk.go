@@ -343,10 +343,10 @@ func (p *Path) mayChangeFound() bool {
 // sharesMount reports whether a link or a rename may lead to the directory of another path, from this one's or from what it found.
 func (p *Path) sharesMount(to *Path, fromFound bool) bool {
 	from := p.dir
-	if fromFound {
+	if fromFound && !(p.byName() && p.dir.Volume == p.found.Volume) { // a file from an archive may have names on both sides
 		from = p.found.Ref
 	}
-	if from.isInShm() != to.dir.isInShm() { // whether a file may leave memory is settled where it is made
+	if from.isInShm() != to.dir.isInShm() && !p.AcrossShm { // whether a file may leave memory is settled where it is made
 		return false
 	}
 	var stations []*station
@@ -365,9 +365,20 @@ func (p *Path) sharesMount(to *Path, fromFound bool) bool {
 	return !slices.ContainsFunc(stations, func(s *station) bool { return !s.mount.Given || s.mount.inForce() != stations[0].mount.inForce() })
 }
 
-// isMountPoint reports whether a guest has mounted something on the last name, in this namespace. It looks among the
+// isFixedMountPoint reports whether the job was given a mount at the last name, and the host cannot move that.
+func (p *Path) isFixedMountPoint() bool {
+	return p.dir.Volume.Kind != Live && p.caller.Mounts.covers(p.dir, p.name)
+}
+
+// isMountPoint reports whether anything else is mounted on the last name, in this namespace. It looks among the
 // directories that are covered, among the other files, or both. It may return ErrWait.
 func (p *Path) isMountPoint(t *node.Task, directories, others bool) (bool, error) {
+	given := p.caller.Mounts
+	if directories && p.dir.Volume.Kind == Live && slices.ContainsFunc(given.all(), func(m Mount) bool { return m.Dir.Volume == p.dir.Volume }) {
+		if found, err := p.lookAtLast(t); err != nil || given.withTop(found.Ref) != nil {
+			return err == nil, err
+		}
+	}
 	if p.mounts == nil {
 		return false, nil
 	}

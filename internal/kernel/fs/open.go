@@ -268,7 +268,8 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 		p.unsafe = !atHome && !s.isSafe(p.found.Ref) // a recall may have come right behind the grant
 	}
 	if atHome {
-		if _, err := edit[any](t, &p.ask, p.found.Ref, Resize{GrowOnly: !truncates, ByName: true, Opens: kind == writing, By: p.caller.Credentials}); err != nil {
+		reads := cred.OpenAccess(flags)&abi.R_OK != 0
+		if _, err := edit[any](t, &p.ask, p.found.Ref, Resize{GrowOnly: !truncates, ByName: true, Opens: kind == writing, Reads: reads, By: p.caller.Credentials}); err != nil {
 			if err != node.ErrWait {
 				s.letGo(n, p.found.Ref)
 			}

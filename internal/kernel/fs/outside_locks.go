@@ -23,6 +23,8 @@ type OutsideLock struct {
 	Type        int16
 	Whole, Test bool
 	First, Last int64
+	// Waits says that the call would wait for another holder.
+	Waits bool
 }
 
 // LockedOutside is a File, with StreamLocks, whose locks a host holds too.
@@ -43,7 +45,7 @@ func isLockedOutside(d *caps.Description, pid int32) bool {
 // An outsideLocking is a setLock for such a file, at its home.
 type outsideLocking struct {
 	request      setLock
-	call         caps.Call
+	call, stat   caps.Call
 	pause, until int64
 	// heldOutside says that the host has agreed, and that the chip has yet to.
 	heldOutside bool
@@ -51,6 +53,13 @@ type outsideLocking struct {
 
 func (o *outsideLocking) step(t *node.Task, d *caps.Description) (any, error) {
 	r := &o.request
+	if r.outside == (fileNumber{}) {
+		stat, err := o.identify(t, d)
+		if err == node.ErrWait {
+			return nil, err
+		}
+		r.outside = fileNumber{stat.Dev, stat.Ino}
+	}
 	// The chip knows the holder of a record lock, and finds deadlocks. But flock gives up its old lock even if it fails.
 	if !o.heldOutside && (r.Lock.Whole || !r.isBarred(t.Node)) {
 		obstacle, err := o.lockOutside(t, d)
@@ -65,6 +74,17 @@ func (o *outsideLocking) step(t *node.Task, d *caps.Description) (any, error) {
 		o.heldOutside = true
 	}
 	return r.Serve(t)
+}
+
+// A fileNumber is what /proc/locks calls a file that is LockedOutside, whose locks are filed under a name of their own. It is zero for any other.
+type fileNumber struct{ device, inode uint64 }
+
+// identify asks no client.
+func (o *outsideLocking) identify(t *node.Task, d *caps.Description) (abi.Stat, error) {
+	if stream, isStream := d.File().(Unnamed); isStream {
+		return *stream.Inode(), nil
+	}
+	return d.File().Stat(t, &o.stat)
 }
 
 func (r *setLock) isBarred(n *node.Node) bool {
@@ -82,7 +102,7 @@ func (o *outsideLocking) lockOutside(t *node.Task, d *caps.Description) (abi.Flo
 	}
 	obstacle, err := d.File().(LockedOutside).LockOutside(t, &o.call, OutsideLock{
 		PID: l.Owner.PID, File: l.Owner.File, Root: l.Owner.PID == 0 && !d.Cap.Derived,
-		Type: l.Type, Whole: l.Whole, Test: r.Test, First: l.First, Last: l.Last,
+		Type: l.Type, Whole: l.Whole, Test: r.Test, First: l.First, Last: l.Last, Waits: r.Wait,
 	})
 	if err != abi.EAGAIN || r.Test {
 		return obstacle, err

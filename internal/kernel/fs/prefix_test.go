@@ -34,10 +34,12 @@ func (c *chip) counting(f func()) (messages int) {
 	return messages
 }
 
-// countingInATop leaves out the messages that publish a top. It allows each of four kernels one publication in a tick.
+// countingInATop leaves out the messages that publish a top. It allows each of four kernels one publication in a tick, and
+// no more messages of all kinds than those would take.
 func (c *chip) countingInATop(f func()) (messages int) {
-	began, publishing := c.now, int64(0)
+	began, publishing, all := c.now, int64(0), int64(0)
 	c.Observe = func(m nodetest.Message) {
+		all++
 		if r, is := m.Body().(*publish); !is {
 			messages++
 		} else if publishing++; m.To == r.Dir.Inode.Home {
@@ -46,8 +48,8 @@ func (c *chip) countingInATop(f func()) (messages int) {
 	}
 	f()
 	c.Settle()
-	if ticks := (c.now-began)/clockTick + 1; publishing > 4*2*ticks {
-		c.t.Errorf("%d ticks took %d messages to publish", ticks, publishing)
+	if ticks := (c.now-began)/clockTick + 1; publishing > 4*2*ticks || all > 4*3*ticks {
+		c.t.Errorf("%d ticks took %d messages, %d of them to publish", ticks, all, publishing)
 	}
 	c.Observe = nil
 	return messages

@@ -58,7 +58,7 @@ func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
 		return nil, false
 	}
 	in := part.Of(n).inodes.Look(f.opened.Inode)
-	if in == nil || !in.hasObject() || in.Unfetched || offset >= in.Size {
+	if in == nil || !in.hasObject() || in.Unfetched || in.isRestless() || offset >= in.Size {
 		return nil, false
 	}
 	return in.object.Peek(offset, int(min(int64(size), in.Size-offset)))

@@ -29,7 +29,7 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	if p.dir.Volume.Kind == Image || p.dir.Volume.ReadOnly || p.dir.Volume.writable() && p.inReadOnlyMount() { // Linux asks a mount for leave to write before it looks for the name
 		return abi.EROFS
 	}
-	if isDir && p.caller.Mounts.covers(p.dir, p.name) {
+	if isDir && p.isFixedMountPoint() {
 		return abi.EBUSY
 	}
 	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
@@ -118,7 +118,7 @@ func (s *state) dropLinkHere(t *node.Task, file node.Name, at Location) bool {
 	if in == nil || in.recordsWeight(in.Links, 0) > 0 {
 		return false
 	}
-	_, _ = addLinks{Count: -1, Lost: at}.apply(t, in) // as in dropLink, the name has gone whatever the file says
+	_, _ = addLinks{Count: -1, Lost: at, File: file}.apply(t, in) // as in dropLink, the name has gone whatever the file says
 	s.reap(t.Node, file, in)
 	return true
 }
@@ -128,7 +128,7 @@ func dropLink(t *node.Task, ask *node.Ask, file Node, at Location) error {
 	if file.Type == 0 || file.Type == abi.S_IFDIR {
 		return nil
 	}
-	if _, err := edit[any](t, ask, file.Ref, addLinks{Count: -1, Lost: at}); err == node.ErrWait {
+	if _, err := edit[any](t, ask, file.Ref, addLinks{Count: -1, Lost: at, File: file.Inode}); err == node.ErrWait {
 		return err
 	}
 	return nil

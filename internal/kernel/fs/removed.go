@@ -166,13 +166,13 @@ func (r askLastParent) Serve(t *node.Task) (any, error) {
 	if in := part.Of(t.Node).inodes.Look(r.Dir.Inode); in != nil && in.directory.lastParent.exists() {
 		return in.directory.lastParent, nil
 	}
-	if sh := part.Of(t.Node).shards.Look(r.Dir.Inode); sh != nil && r.Dir.Volume.Kind == Live && isOrphan(t.Node, r.Dir) {
+	if sh := part.Of(t.Node).shards.Look(r.Dir.Inode); sh != nil && r.Dir.Volume.Kind == Live && isOrphan(t.Node, r.Dir) && !leadsOut(t.Node, r.Dir) {
 		return sh.entry(".."), nil
 	}
 	if parent := rememberedParent(t.Node, r.Dir.Inode); parent.exists() {
 		return parent, nil
 	}
-	if r.Dir.Volume.Kind != Live && len(nameHistoryPart.Of(t.Node).directories) == mostRemembered {
+	if r.Dir.Volume.Kind != Live && nameHistoryPart.Of(t.Node).forgot {
 		return nil, abi.ENOMEM // it has been forgotten, and the path that it was opened by may not be its last
 	}
 	return nil, abi.ENOENT

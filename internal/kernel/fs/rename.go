@@ -70,7 +70,7 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 		return abi.EEXIST
 	case !p.mayChangeNames() || to.inReadOnlyMount():
 		return abi.EROFS
-	case p.caller.Mounts.covers(p.dir, p.name), p.caller.Mounts.covers(to.dir, to.name):
+	case p.isFixedMountPoint(), to.isFixedMountPoint():
 		return p.renameMountPoint(t, to, flags)
 	case p.tooLong() || to.tooLong():
 		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)

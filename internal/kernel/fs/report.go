@@ -330,8 +330,10 @@ func (r *askGone) Serve(t *node.Task) (any, error) {
 		return !r.File.inBase() && !r.File.isTop(), nil
 	case in.Links > 0 || in.opens > 0 || len(in.users) > 0:
 		return false, nil
-	case in.kept:
+	case in.kept, in.live != nil && len(in.line.Holders()) == 0: // names that are out of date may keep that for good
 		return true, nil
+	case in.live != nil && !in.line.Busy():
+		t.Node.Spawn(&update{File: r.File, Edit: onlyRecall{}})
 	}
 	return nil, t.WakeAt(t.Node.Now() + recallTime) // its grants are being recalled, which shows who has it open
 }

@@ -201,6 +201,7 @@ func (m *Mounting) Step(t *node.Task, ctx Context, at string, volume func() Volu
 
 // reach leaves m.path at the mount point.
 func (m *Mounting) reach(t *node.Task, ctx Context, at string) error {
+	ctx.Umask = 0 // those in /tmp are on the way to other jobs' folders too
 	for m.made < len(at) {
 		next, _, _ := strings.Cut(at[m.made+1:], "/")
 		prefix := path.Join(at[:m.made+1], next)

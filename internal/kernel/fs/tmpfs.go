@@ -133,15 +133,15 @@ func (m *MountCall) newTmpfs(t *node.Task) (Ref, string, error) {
 	return top.File, request.String(), err
 }
 
-// resizeTmpfs is the part of a remount that sets the size, which is the only option that can change. It returns the new options, or "".
-func (m *MountCall) resizeTmpfs(t *node.Task, top *station) (string, error) {
+// planResize is for a remount, which can change no option but the size. It returns the request for that and the new options, or nil and "".
+func (m *MountCall) planResize(t *node.Task, top *station) (*resizeTmpfs, string, error) {
 	given := makeTmpfs{Size: -1}
 	if err := given.parse(t.Node, m.Options, nil); err != nil || given.Size < 0 {
-		return "", err
+		return nil, "", err
 	}
 	others := slices.DeleteFunc(strings.Split(top.mount.System.Options, ","), func(o string) bool { return strings.HasPrefix(o, "size=") })
 	request := &resizeTmpfs{Number: top.Volume.Number, Size: given.Size}
-	return sizeOption(given.Size) + strings.Join(others, ","), m.system.Do(t, top.Volume.Anchor, request)
+	return request, sizeOption(given.Size) + strings.Join(others, ","), nil
 }
 
 // resizeTmpfs fails with EINVAL if the files take more.

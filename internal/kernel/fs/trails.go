@@ -52,8 +52,6 @@ const (
 	stepsInInode = 16
 	// stepOverhead is about what a step takes of the host's memory, beside its names.
 	stepOverhead = 160
-	// mostRemembered bounds the directories of a kernel's nameHistory.
-	mostRemembered = 4096
 )
 
 // A longTrail is the account of a trail that has outgrown stepsInInode while its file was open.
@@ -66,13 +64,7 @@ type longTrail struct {
 // nameHistory is what a kernel remembers beyond its inodes.
 type nameHistory struct {
 	trailBytes int // of all longTrails
-	// directories are those that have been removed, the oldest first. An open file may have had its last name in one.
-	directories []formerDirectory
-}
-
-type formerDirectory struct {
-	dir    node.Name
-	parent Entry
+	formerDirectories
 }
 
 var nameHistoryPart = node.NewPart(func(*node.Node) *nameHistory { return new(nameHistory) })
@@ -152,23 +144,6 @@ func compactTrail(steps []trailStep) (needed []trailStep) {
 	}
 	slices.Reverse(needed)
 	return needed
-}
-
-// noteRemoved keeps the ".." that a directory had last.
-func noteRemoved(n *node.Node, dir node.Name, parent Entry) {
-	history := nameHistoryPart.Of(n)
-	parent.Target = strings.Clone(parent.Target) // or it would keep the whole path of the call
-	history.directories = append(history.directories[max(0, len(history.directories)+1-mostRemembered):], formerDirectory{dir, parent})
-}
-
-// rememberedParent is for a directory that has ceased to exist. It returns the zero Entry if that was too long ago.
-func rememberedParent(n *node.Node, dir node.Name) Entry {
-	for _, removed := range slices.Backward(nameHistoryPart.Of(n).directories) {
-		if removed.dir == dir {
-			return removed.parent
-		}
-	}
-	return Entry{}
 }
 
 // askTrail answers with the trailEnd of a name that a file had at the date Since.

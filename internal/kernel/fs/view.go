@@ -48,7 +48,7 @@ func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 	if sh := s.shards.Look(dir.Inode); sh != nil && (!sh.spread || s.route(n, dir, name) == n.ID) {
 		switch sl := sh.slots.byName.Look(name); {
 		case dir.Volume.Kind == Live && name != ".." && (!isUsable(n, &dir, name) || isRestless(n, &dir)),
-			dir.Volume.Kind == Live && name == ".." && isOrphan(n, dir),
+			dir.Volume.Kind == Live && name == ".." && (isOrphan(n, dir) || leadsOut(n, dir)),
 			sh.phase != inUse || sl != nil && sl.line.Busy() || sh.lentWith(n, name) != nil:
 			return Entry{}, unknown
 		case sl == nil || sl.inBase && !sl.shadow:

@@ -16,7 +16,7 @@ import (
 
 func init() {
 	codec.Register(OpenVolume{}, closeVolume{}, keepVolume{}, (*SetQuota)(nil), RemoveVolume{}, (*ListVolumes)(nil), (*measureVolume)(nil),
-		Volume{}, VolumeUsage{}, VolumeList{})
+		CheckVolume{}, Volume{}, VolumeUsage{}, VolumeList{})
 }
 
 // Registrar is the kernel that serves the requests of this file.
@@ -165,6 +165,17 @@ func (r RemoveVolume) Serve(t *node.Task) (any, error) {
 	}
 	delete(s.numbers, r.Name)
 	named.discard(n)
+	return nil, nil
+}
+
+// CheckVolume fails with ENOENT if a named volume has been removed, whichever has its name now.
+type CheckVolume struct{ Number uint32 }
+
+// Serve implements node.Request.
+func (r CheckVolume) Serve(t *node.Task) (any, error) {
+	if volumePart.Of(t.Node).volumes[r.Number] == nil {
+		return nil, abi.ENOENT
+	}
 	return nil, nil
 }
 

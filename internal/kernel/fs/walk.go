@@ -25,6 +25,8 @@ type Caller struct {
 	Credentials *cred.Credentials
 	// Guardian is nil only for a walk that is no part of a system call.
 	Guardian Guardian
+	// Printer is the job whose output goes before the call's changes to a folder (lock_output.go). It is zero for such a walk.
+	Printer node.Name
 }
 
 // A Guardian has a revoke of a capability interrupt its system call, and wait for that to end: see caps.Guards.
@@ -47,6 +49,8 @@ type Path struct {
 	flags    int
 	confined *confinement // or nil
 	mounts   *mountWalk   // nil unless it goes by a table
+	// AcrossShm is for Link: see abi.LinkAcrossShm.
+	AcrossShm bool
 
 	purpose purpose
 	stage   stage
@@ -97,6 +101,7 @@ type progress struct {
 	folderLink  *folderLink
 	detour      *detour
 	aliases     *aliasSearch
+	printed     node.Round
 	followed    bool // open is set
 	opensAtHome bool // the file has turned out to be a program
 	holdsMoves  bool // the rename has met errMoves
@@ -277,6 +282,9 @@ func (p *Path) parent(t *node.Task) error {
 				err = p.pass(t, true, wantName)
 			}
 		default:
+			if err := p.awaitOutput(t); err != nil {
+				return err
+			}
 			if err := p.awaitAliases(t); err != nil || p.mounts == nil {
 				return err
 			}

@@ -110,9 +110,13 @@ func (e SetXattr) apply(t *node.Task, in *inode) (any, error) {
 	if !e.Remove {
 		next.list = append(slices.Clip(next.list), e.Xattr)
 	}
+	names := 0
 	next.bytes = 0
 	for _, x := range next.list {
-		next.bytes += x.cost()
+		next.bytes, names = next.bytes+x.cost(), names+len(x.Name)+1
+	}
+	if i < 0 && !e.Remove && names > LargestXattr { // nobody could list them, not even an export
+		return nil, abi.ENOSPC
 	}
 	if next.bytes > old && next.bytes <= mostXattrBytes {
 		if err := in.awaitRecords(t, in.Links, next.bytes); err != nil {

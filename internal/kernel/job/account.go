@@ -106,7 +106,11 @@ func accountOf(n *node.Node, start *message.Start) (account, error) {
 			texts[i] = string(n.Disk.Content(tree.Content(file)))
 		}
 	}
-	return findAccount(user, texts[0], texts[1])
+	found, err := findAccount(user, texts[0], texts[1])
+	if e := start.Emulated; e != nil && err == nil {
+		found.credentials = cred.Login(found.credentials.Owner(), e.Groups[:min(len(e.Groups), cred.MostGroups)])
+	}
+	return found, err
 }
 
 // environment adds HOME, unless the client has set it.

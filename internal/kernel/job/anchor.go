@@ -100,6 +100,9 @@ func Receive(n *node.Node, in machine.Input) {
 			return
 		}
 	}
+	if err == nil {
+		err = checkForm(n, in.From, m)
+	}
 	switch c, f := s.clients[in.From], s.followers[in.From]; {
 	case err != nil:
 		refuse(n, in.From, "kernel %d cannot read what the client sent: %v", n.ID, err)
@@ -114,6 +117,17 @@ func Receive(n *node.Node, in machine.Input) {
 	default:
 		s.open(n, in.From, m)
 	}
+}
+
+// checkForm fails for what only an altered client sends. The rest of the kernel relies on that having been refused.
+func checkForm(n *node.Node, from machine.Peer, m any) error {
+	if fs.AnswersAmiss(n, from, m) {
+		return fmt.Errorf("no %T was asked for", m)
+	}
+	if m, has := m.(interface{ Check() error }); has {
+		return m.Check()
+	}
+	return nil
 }
 
 // detach is for an attachment that has ended, or whose key has been revoked.
@@ -231,7 +245,7 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 			uncollected++
 		}
 	}
-	if uncollected >= message.MostFinished {
+	if uncollected >= message.MostFinished && !start.Copies { // a copy leaves no result
 		refuse(n, from, "kernel %d holds the results of %d finished jobs, and takes no new job until there are fewer: "+
 			"see `rookery jobs`, and use `rookery attach` or `rookery kill --discard`", n.ID, uncollected)
 		return
@@ -243,6 +257,10 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 	}
 	if slices.ContainsFunc(start.Trees(), func(tree image.Hash) bool { return !n.CanRead(tree) }) {
 		refuse(n, from, "the store has just lost the index of one of the job's folders, so it was not started: run it again")
+		return
+	}
+	if start.Owner != "" && slices.ContainsFunc(start.Trees(), func(tree image.Hash) bool { return !isTree(n, tree) }) {
+		refuse(n, from, "what was given as the index of one of the job's folders is none")
 		return
 	}
 	var outer *job

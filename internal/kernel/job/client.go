@@ -52,6 +52,7 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 		in.other = peer != j.starter && (begunElsewhere || !request.Input.Continues(j.start.Input))
 		request.Input.Typed = request.Input.Typed && j.start.Terminal == nil
 		in.setSource(request.Input)
+		in.offset.begin(request.Input.Regular && !j.start.SharesInput())
 	}
 	j.nonce, j.latest, j.leftLocks = request.Nonce, peer, false
 	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}
@@ -165,7 +166,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Problems: c.problems, Mounts: fs.MountNumbers(j.folders),
+		Problems: c.problems, Borrowed: j.borrowed, Mounts: fs.MountNumbers(j.folders),
 	})
 	if !j.start.Lasting {
 		j.discard(n, 0)
@@ -209,9 +210,17 @@ func (c *client) receive(n *node.Node, m any) {
 	case message.InputWaits:
 		j.streams.stdin.noteWaiting(m.Bytes)
 	case message.RecallInput:
-		j.streams.stdin.recall(n)
+		j.streams.stdin.recall(n, m)
+	case message.Claimed:
+		j.streams.stdin.claimed(n, m)
+	case message.OffsetMoved:
+		if file := j.streams.file; file != nil {
+			file.offsetAnswered(n, m)
+		}
 	case message.OutputState:
 		j.streams.inspected(m)
+	case message.OutputWritten:
+		j.outputWritten()
 	case message.Unwritable:
 		if out := j.streams.output(m.Stream); out != nil && out.file != nil {
 			out.file.refused = true

@@ -41,6 +41,7 @@ type hostLocks struct {
 
 // locking is the state of a call that waits for the client.
 type locking struct {
+	output   outputWait
 	order    orderWait
 	question *inspection
 	grace    grace
@@ -58,11 +59,18 @@ func (h *hostLocks) lock(t *node.Task, c *caps.Call, f lockedFile, l fs.OutsideL
 		return q.answer.Obstacle, q.answer.Errno
 	case q.isAnswered(), !f.hasClient() && (l.Type == abi.F_UNLCK || !f.awaitClient()):
 		return abi.Flock{}, nil
+	case l.Waits && !f.hasClient() && t.Interrupted(): // as if another held the lock, so that `flock -w` times out
+		return abi.Flock{}, abi.ERESTARTSYS
 	case call.grace.isSpent(t):
 		return abi.Flock{}, abi.ERESTARTNOINTR
 	case h.releasing > 0: // an earlier close could undo it
 		_ = h.released.Wait(t)
 		return abi.Flock{}, f.wait(t)
+	}
+	if l.Type != abi.F_WRLCK && !l.Test {
+		if err := call.output.step(t, h.job); err != nil {
+			return abi.Flock{}, err
+		}
 	}
 	if err := call.order.forHost(t, h.job); err != nil {
 		return abi.Flock{}, err
@@ -87,7 +95,7 @@ func fileLockOf(l fs.OutsideLock) message.FileLock {
 // holdLocks reports whether the job has a lock on a stream that is a file.
 func (s *streams) holdLocks(n *node.Node) bool {
 	holds := func(out *output) bool { return out.file != nil && !out.orphaned && out.locks.Held(n) }
-	return holds(s.stdout) || holds(s.stderr) || s.file != nil && s.file.own != nil && !s.stdin.other && s.stdin.locks.Held(n)
+	return holds(s.stdout) || holds(s.stderr) || s.file != nil && !s.file.over && !s.stdin.other && s.stdin.locks.Held(n)
 }
 
 const lostLock = "the job had a lock on one of its standard streams when its client was lost, and went on as if it still had it: " +
@@ -98,10 +106,14 @@ func (h *hostLocks) release(n *node.Node, f lockedFile, process int32, through n
 	for _, owner := range []message.LockOwner{{PID: process}, {Home: int(through.Home), File: through.Serial}} {
 		if i := slices.Index(h.owners, owner); i >= 0 {
 			h.owners = slices.Delete(h.owners, i, i+1)
-			h.releasing++
-			n.Spawn(&releasingLocks{file: f, locks: h, owner: owner})
+			h.close(n, f, owner)
 		}
 	}
+}
+
+func (h *hostLocks) close(n *node.Node, f lockedFile, owner message.LockOwner) {
+	h.releasing++
+	n.Spawn(&releasingLocks{file: f, locks: h, owner: owner})
 }
 
 // releasingLocks has the client close an owner's open file. One that is only out of touch is told when it is back.
@@ -109,6 +121,7 @@ type releasingLocks struct {
 	file     lockedFile
 	locks    *hostLocks
 	owner    message.LockOwner
+	output   outputWait
 	order    orderWait
 	question *inspection
 }
@@ -118,6 +131,9 @@ func (r *releasingLocks) Serve(t *node.Task) (any, error) {
 		r.locks.releasing--
 		r.locks.released.WakeAll()
 		return nil, nil
+	}
+	if err := r.output.step(t, r.locks.job); err != nil {
+		return nil, err
 	}
 	if err := r.order.forHost(t, r.locks.job); err != nil {
 		return nil, err
@@ -170,6 +186,7 @@ func (f *inputFile) awaitClient() bool {
 }
 
 func (f *inputFile) askLock(n *node.Node, lock message.FileLock) *inspection {
+	f.in.tellOffset(n)
 	return f.ask(n, message.InspectOutput{Lock: &lock})
 }
 

@@ -31,7 +31,8 @@ func (j *job) checkFolders(t *node.Task, round *node.Round) error {
 // showFolders returns nil once the host has the job's changes, or else ErrWait.
 func (j *job) showFolders(t *node.Task, round *node.Round) error {
 	if j.outer != nil {
-		return fs.SyncVisited(t, round, j.folders)
+		_, err := fs.SyncVisited(t, round, j.folders)
+		return err
 	}
 	_, err := fs.SyncFolders(t, round, j.folders, fs.Visible)
 	return err
@@ -85,9 +86,7 @@ func (g *outputGate) Serve(t *node.Task) (any, error) {
 			g.check = nil
 		}
 		if g.round.Len() == 0 {
-			for _, stream := range outputStreams {
-				g.opening[stream] = tr.logs[stream].end
-			}
+			g.opening = tr.ends()
 			if g.busy = g.opening != g.open; !g.busy {
 				return nil, nil
 			}
@@ -130,8 +129,10 @@ func isInput(m any) bool {
 	switch m := m.(type) {
 	case message.Data, message.Piece, message.End, message.Signal, message.Size, message.RecallInput, message.InputWaits, message.Measured:
 		return true
+	case message.OffsetMoved:
+		return m.Others != 0
 	case message.OutputState:
-		return len(m.Bytes) > 0 || m.OfLock && m.Errno == 0
+		return len(m.Bytes) > 0 || (m.OfLock || m.Stream == message.Stdin) && m.Errno == 0
 	}
 	return false
 }
@@ -193,7 +194,7 @@ func (s *settling) Serve(t *node.Task) (any, error) {
 	for _, note := range report.Notes {
 		j.notes.add("%s", note)
 	}
-	j.problems, j.unsettled = report.Problems, false
+	j.problems, j.borrowed, j.unsettled = report.Problems, report.Borrowed, false
 	j.leave()
 	j.changed.WakeAll()
 	return nil, nil

@@ -95,7 +95,7 @@ func (s *imports) sendRecords(n *node.Node, to machine.Peer, m message.ReadRecor
 		}
 		j.client = to
 	}
-	readers.begin(n, to, j.records)
+	readers.begin(n, to, j.records, message.WantsFiles)
 }
 
 // detach is for an attachment that has ended.

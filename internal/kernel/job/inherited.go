@@ -21,6 +21,7 @@ type inheritance struct {
 	// calls are those that the client has been sent, and has yet to answer.
 	calls    []*hostCall
 	lastCall uint64
+	pipes    []*inheritedPipe
 }
 
 // give leaves closed what cannot be opened: most are descriptors that a harness has only forgotten. Its only error is ErrWait.
@@ -34,7 +35,16 @@ func (in *inheritance) give(t *node.Task, j *job, p *proc.Program) error {
 }
 
 func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *proc.Program) error {
-	if d.Path == "" {
+	if d.Pipe != nil || d.Nameless != nil {
+		open := openInheritedPipe
+		if d.Nameless != nil {
+			open = openNamelessFile
+		}
+		ticket := open(t.Node, j, d)
+		addCopy(t.Node, p.Files, ticket.Cap, d.Number)
+		ticket.Drop(t.Node)
+		return nil
+	} else if d.IsCopy() {
 		original, err := p.Files.LookupAny(t, d.Of)
 		if err == nil {
 			addCopy(t.Node, p.Files, original, d.Number)
@@ -53,7 +63,7 @@ func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *pr
 		return err
 	}
 	if d.Shared {
-		ticket = fs.Inherit(t.Node, ticket, d.Flags, &hostDescription{job: j, number: d.Number})
+		ticket = fs.Inherit(t.Node, ticket, d.Flags, max(0, d.Offset), &hostDescription{job: j, number: d.Number})
 	}
 	addCopy(t.Node, p.Files, ticket.Cap, d.Number)
 	ticket.Drop(t.Node)
@@ -84,6 +94,7 @@ type hostCall struct {
 	job     *job
 	request message.DescriptorCall
 
+	output           outputWait
 	show, check      node.Round
 	sent, withdrawn  bool
 	result           *message.DescriptorResult
@@ -103,6 +114,11 @@ func (h *hostCall) Serve(t *node.Task) (any, error) {
 
 func (h *hostCall) step(t *node.Task) error {
 	j, in := h.job, &h.job.inherited
+	if !h.sent && !h.withdrawn && h.request.Kind.FollowsOutput() {
+		if err := h.output.step(t, j); err != nil {
+			return err
+		}
+	}
 	if !h.sent {
 		if err := j.showFolders(t, &h.show); err != nil {
 			return err
@@ -160,7 +176,11 @@ func (d *hostDescription) call(t *node.Task, c *caps.Call, request message.Descr
 }
 
 func (d *hostDescription) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
-	r, err := d.call(t, c, message.DescriptorCall{Kind: message.ReadCall, Size: int64(size)})
+	return d.readAt(t, c, size, nil)
+}
+
+func (d *hostDescription) readAt(t *node.Task, c *caps.Call, size int, at *int64) ([]byte, error) {
+	r, err := d.call(t, c, message.DescriptorCall{Kind: message.ReadCall, Size: int64(size), At: at})
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +190,11 @@ func (d *hostDescription) Read(t *node.Task, c *caps.Call, size int) ([]byte, er
 }
 
 func (d *hostDescription) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
-	r, err := d.call(t, c, message.DescriptorCall{Kind: message.WriteCall, Bytes: data, Size: c.Limit.Bytes(), Appends: c.Flags&abi.O_APPEND != 0})
+	return d.writeAt(t, c, data, nil)
+}
+
+func (d *hostDescription) writeAt(t *node.Task, c *caps.Call, data []byte, at *int64) (int, error) {
+	r, err := d.call(t, c, message.DescriptorCall{Kind: message.WriteCall, Bytes: data, Size: c.Limit.Bytes(), Appends: c.Flags&abi.O_APPEND != 0, At: at})
 	if err != nil {
 		return 0, err
 	} else if r.Count <= 0 {

@@ -25,8 +25,8 @@ const mostBehind = 2 * caps.MaxTransfer
 // An inputFile is a stdin that is a regular file on the host.
 //
 // Invariant: byte i of the stream is at position source.Offset+i. Reads at or near the stream's head go through the stream, which
-// alone moves the host's offset, and which any client can carry on. Any other read is of a piece that the client is asked for. That
-// changes nothing on the host, and so can be asked again of the next client.
+// any client can carry on. Any other read is of a piece that the client is asked for. Neither changes anything on the host:
+// for the offset see inputoffset.go.
 type inputFile struct {
 	caps.Inert
 	job    *job
@@ -35,9 +35,9 @@ type inputFile struct {
 	source message.Source
 	// outputs are the job's, where they are files. One may be this very file.
 	outputs [2]*outputFile
-	// own is the job's reference to descriptor 0, whose offset the client is told in the end. It is nil once the job is over.
-	own    *caps.Ticket
-	behind ipc.Buffer // the last bytes before the head
+	// over says that the job is, and closed that it has closed the file.
+	over, closed bool
+	behind       ipc.Buffer // the last bytes before the head
 
 	piece    ipc.Buffer
 	pieceAt  int64
@@ -70,13 +70,13 @@ func openInputFile(n *node.Node, j *job, in *input) (*inputFile, caps.Ticket) {
 	if file.Inode != 0 { // cat, grep and tar refuse to read what they write
 		in.stat.Mode, in.stat.Dev, in.stat.Ino = abi.S_IFIFO|file.Permissions&0o777, fs.HostDevice(file.Device), file.Inode
 	}
-	var opened caps.File = f
+	var opened caps.File = &followedInput{f}
 	if j.start.SharesInput() {
 		opened = &sharedInput{f, hostDescription{job: j, number: 0}}
 	}
 	ticket := caps.NewRoot(n, opened, abi.O_RDONLY, cmp.Or(file.Path, in.path()))
 	d, _ := caps.Find(n, ticket.Cap)
-	d.Offset, f.own = source.Offset, new(d.Share())
+	d.Offset = source.Offset
 	return f, ticket
 }
 
@@ -175,12 +175,12 @@ func (f *inputFile) Distant() {}
 func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	end := c.Offset + int64(size)
 	for _, out := range f.outputs {
-		if f.own != nil && out.hasOverwritten(c.Offset, end) {
+		if !f.over && out.hasOverwritten(c.Offset, end) {
 			c.AtRootOffset = false // which would be the output's
 			return out.Read(t, c, size)
 		}
 	}
-	if f.alias.rewritten && f.own != nil && !f.in.other && !f.in.foreign && !f.in.final {
+	if f.alias.rewritten && !f.in.other && !f.in.foreign && !f.in.final {
 		return f.reread(t, c, size)
 	}
 	inStream := c.Offset >= f.head()-int64(f.behind.Len()) && c.Offset <= f.tail()
@@ -190,7 +190,7 @@ func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		}
 	}
 	switch {
-	case f.own == nil, f.in.ended && c.Offset >= f.tail() && (inStream || !f.canMeasure() || c.Offset >= f.source.Size):
+	case f.over, f.in.ended && c.Offset >= f.tail() && (inStream || !f.canMeasure() || c.Offset >= f.source.Size):
 		return nil, nil
 	case !inStream:
 		return f.readPiece(t, c.Offset, size)
@@ -198,7 +198,7 @@ func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	return f.readStream(t, c.Offset, size)
 }
 
-// rereading is the state of a read that takes nothing which was sent before it began.
+// rereading is the state of a call that has the client do its work.
 type rereading struct {
 	order    orderWait
 	question *inspection
@@ -226,6 +226,31 @@ func (f *inputFile) reread(t *node.Task, c *caps.Call, size int) ([]byte, error)
 		r.question = q
 	}
 	return nil, f.wait(t)
+}
+
+// EditOnHost implements fs.HostInode. Like a lock, it waits for a client.
+func (f *inputFile) EditOnHost(t *node.Task, c *caps.Call, e fs.Edit) error {
+	if c.State == nil {
+		c.State = new(rereading)
+	}
+	r := c.State.(*rereading)
+	stat, edits, err := editAttributes(t, f.in.stat, e)
+	switch q := r.question; {
+	case err != nil:
+		return err
+	case q.isAnswered() && q.answer.Errno != 0:
+		return q.answer.Errno
+	case q.isAnswered(), len(edits) == 0, !f.hasClient() && !f.awaitClient():
+		f.in.stat = stat
+		return nil
+	case r.grace.isSpent(t):
+		return abi.ERESTARTNOINTR
+	}
+	if err := r.order.forHost(t, f.job); err != nil {
+		return err
+	}
+	r.question = cmp.Or(f.ask(t.Node, message.InspectOutput{Attributes: edits}), r.question)
+	return f.wait(t)
 }
 
 // mayBeRewritten reports whether the job may have changed what it has been sent of the file.
@@ -312,15 +337,9 @@ func (f *inputFile) arrive(n *node.Node, m message.Piece) {
 	f.in.activity.Arrived()
 }
 
-// orphan leaves nothing to read, and counts as taken what lies before the offset of descriptor 0.
+// orphan leaves nothing to read.
 func (f *inputFile) orphan(n *node.Node) {
-	if f.own == nil {
-		return
-	}
-	d, _ := caps.Find(n, f.own.Cap)
-	f.in.taken = d.Offset - f.source.Offset
-	f.own.Drop(n)
-	f.own, f.wanted, f.asked = nil, false, false
+	f.over, f.wanted, f.asked = true, false, false
 	f.behind.Clear(n)
 	f.piece.Clear(n)
 }
@@ -329,8 +348,10 @@ func (f *inputFile) orphan(n *node.Node) {
 type mappingInput struct {
 	write         *caps.Write // of a piece, to
 	to            caps.Cap
+	cut           *fs.EditOpen // of that, to the size of a file that has changed
 	begun, filled bool
 	measure, call caps.Call
+	grace         grace
 }
 
 // Map implements caps.Mapper. Pages need a home on the chip, so the whole file is fetched, but only for a job that maps it.
@@ -339,16 +360,27 @@ func (f *inputFile) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 		c.State = &mappingInput{call: caps.Call{Shared: c.Shared}}
 	}
 	m := c.State.(*mappingInput)
-	if !m.begun && f.mayBeRewritten() && f.canMeasure() {
+	if !m.begun && f.canMeasure() {
 		if err := f.measure(t, &m.measure); err != nil {
 			return vm.Source{}, err
 		}
 		if now := [2]int64{f.source.Size, f.ctime}; now != f.copiedFrom {
 			f.copied, f.copiedFrom, f.hasPiece = 0, now, false
+			if f.copy != nil {
+				m.to, m.cut = f.copy.Cap, &fs.EditOpen{Edit: fs.Resize{Size: f.source.Size}}
+			}
 		}
 	}
-	if m.begun = true; !m.filled {
-		if err := f.fillCopy(t, &c.Ask, m); err == abi.ERESTARTSYS {
+	if m.begun = true; m.cut != nil {
+		if _, err := caps.DoCap[any](t, &c.Ask, m.to, m.cut); err == node.ErrWait {
+			return vm.Source{}, err
+		}
+		m.cut, c.Ask = nil, node.Ask{}
+	}
+	if !m.filled {
+		if err := f.fillCopy(t, &c.Ask, m); err == abi.ERESTARTNOINTR && f.hasClient() && !m.grace.isSpent(t) {
+			return vm.Source{}, f.wait(t) // or a file that keeps changing would be begun again at each signal
+		} else if err == abi.ERESTARTSYS {
 			return vm.Source{}, abi.ERESTARTNOINTR // mmap knows no EINTR, and what has been copied stays
 		} else if err != nil {
 			return vm.Source{}, err
@@ -389,8 +421,11 @@ func (f *inputFile) fillCopy(t *node.Task, ask *node.Ask, m *mappingInput) error
 // nextToCopy returns nothing once there is a copy, and it is whole.
 func (f *inputFile) nextToCopy(t *node.Task) ([]byte, error) {
 	size, err := f.knownSize()
+	if f.canMeasure() { // as Map has
+		size = f.source.Size
+	}
 	switch {
-	case err != nil, f.own == nil:
+	case err != nil, f.over:
 		return nil, abi.ENODEV
 	case uint64(size) > t.Node.MostMapped():
 		return nil, abi.ENOMEM
@@ -422,8 +457,16 @@ func (f *inputFile) dropCopy(n *node.Node) {
 }
 
 // Close comes after the last mapping has gone, since each keeps its description.
+// The client closes its own too, which ends its locks unless a program of the host's has it.
 func (f *inputFile) Close(t *node.Task, _ *caps.Call) error {
 	f.dropCopy(t.Node)
+	if f.in.locks.Used() && !f.closed {
+		f.hostLocks.close(t.Node, f, message.LockOwner{})
+	}
+	if f.closed = true; f.hostLocks.releasing > 0 && f.hasClient() && !f.job.isHurried() {
+		_, _ = f.hostLocks.released.Wait(t), f.job.changed.Wait(t)
+		return node.ErrWait
+	}
 	return nil
 }
 

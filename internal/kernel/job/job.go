@@ -13,6 +13,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
@@ -61,6 +62,8 @@ type job struct {
 
 	outer    *job // whose files it has, or nil: see visit.go
 	visitors []*job
+	// leftByVisitors would kill what those that have ended may have left running.
+	leftByVisitors []*proc.Tally
 	// viewKept says that an imported job has taken its files over, and will release them.
 	viewKept bool
 
@@ -77,9 +80,10 @@ type job struct {
 	standstill    standstill
 	tally         proc.Tally
 	notes         notes
-	// unsettled says that it has ended, and that the hosts of its folders have yet to confirm its changes. problems are as in Done.
+	// unsettled says that it has ended, and that the hosts of its folders have yet to confirm its changes. problems and borrowed are as in Done.
 	unsettled bool
 	problems  []string
+	borrowed  []foldermsg.FileID
 }
 
 type stage uint8
@@ -233,8 +237,9 @@ func (j *job) drain(t *node.Task) error {
 		return err
 	}
 	j.exitTime = t.Node.Now()
+	j.bequeath()
 	j.streams.orphan(t.Node)
-	j.exited.Input = j.streams.stdin.taken
+	j.exited.Input = j.streams.stdin.offset.own
 	if j.unsettled = len(j.folders) > 0; j.unsettled {
 		t.Node.Spawn(&settling{job: j})
 	}

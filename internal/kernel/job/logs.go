@@ -21,8 +21,10 @@ type follower struct {
 	credit  int
 
 	gone, toldBlocked bool
-	// round brings the job's last changes to the host, before the follower says that it has ended.
-	round node.Round
+	// These bring the job's last changes to the host, before the follower says that it has ended.
+	show, save    node.Round
+	patience      grace
+	toldOfFolders bool
 }
 
 func (j *job) follow(n *node.Node, peer machine.Peer, m message.ReadLog) {
@@ -66,8 +68,10 @@ func (f *follower) Serve(t *node.Task) (any, error) {
 
 func (f *follower) step(t *node.Task) error {
 	switch j := f.job; {
-	case f.gone || f.round.Len() > 0:
-		return f.round.Wait()
+	case f.show.Len() > 0:
+		return f.settle(t)
+	case f.gone:
+		return nil
 	case !f.send(t.Node):
 		return node.ErrWait
 	case f.follows && j.stage <= draining:
@@ -77,10 +81,26 @@ func (f *follower) step(t *node.Task) error {
 		}
 		return node.ErrWait
 	case f.follows && j.unsettled && !j.discarded:
-		_, err := fs.SyncFolders(t, &f.round, j.folders, fs.Durable)
-		return err
+		return f.settle(t)
 	}
 	return nil
+}
+
+// settle waits as a visitor does: for a host that is lost, but not for a client that has left. The reader is told of both.
+func (f *follower) settle(t *node.Task) error {
+	n, folders := t.Node, f.job.folders
+	shown, err := fs.SyncVisited(t, &f.show, folders)
+	if f.patience.begin(t); err != nil && n.Now() < f.patience.endsAt {
+		return t.WakeAt(f.patience.endsAt)
+	}
+	if !shown && !f.toldOfFolders && !f.gone {
+		f.toldOfFolders = true
+		n.TellClient(f.peer, message.LogBlocked{Folders: true})
+	}
+	if err == nil {
+		_, err = fs.SyncFolders(t, &f.save, folders, fs.Durable)
+	}
+	return err
 }
 
 // send gives what there is credit for, oldest first, and reports whether that was all.

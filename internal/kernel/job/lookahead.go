@@ -21,6 +21,7 @@ const (
 type lookahead struct {
 	pipe  message.PipeID // zero if the client consumes what it sends
 	marks []message.Mark
+	claim *claim // that the client has yet to answer, or nil
 }
 
 func (l *lookahead) reported() int64 { return l.marks[len(l.marks)-1].Position }
@@ -92,11 +93,15 @@ func (in *input) consumed(n *node.Node, position int64) {
 }
 
 // recall answers message.RecallInput. Bytes that the client may have consumed stay, even if a failed read has put them back.
-func (in *input) recall(n *node.Node) {
+func (in *input) recall(n *node.Node, m message.RecallInput) {
 	if !in.looksAhead() || in.client == 0 {
 		return
 	}
-	position := max(in.taken, in.ahead.reported())
+	if in.allowance.contended = in.allowance.contended || m.Contended; in.ahead.claim != nil {
+		in.ahead.claim.recall = &m
+		return
+	}
+	position := max(in.taken, in.ahead.reported(), min(m.Consumed, in.endPosition()))
 	kept := slices.Clone(in.data.Bytes()[:min(position-in.taken, int64(in.data.Len()))])
 	in.data.Clear(n)
 	in.data.Put(n, kept)

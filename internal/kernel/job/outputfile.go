@@ -226,13 +226,12 @@ func (f *outputFile) hasOverwritten(from, to int64) bool {
 	return f != nil && f.state.IsStdin && from < f.overwrittenTo && f.overwrittenFrom < to
 }
 
-// EditInode implements fs.Resizable.
-func (f *outputFile) EditInode(t *node.Task, e fs.Edit) error {
-	stat, old := f.out.stat, f.out.stat
+// editAttributes returns what an Edit makes of a stream's file, and what the host must do for that.
+func editAttributes(t *node.Task, old abi.Stat, e fs.Edit) (stat abi.Stat, edits []message.Edit, _ error) {
+	stat = old
 	if err := fs.EditUnnamed(t, &stat, e); err != nil {
-		return err
+		return old, nil, err
 	}
-	var edits []message.Edit
 	if stat.Mode&0o777 != old.Mode&0o777 {
 		edits = append(edits, message.Edit{Kind: message.SetMode, Position: int64(stat.Mode & 0o777)})
 	}
@@ -242,7 +241,15 @@ func (f *outputFile) EditInode(t *node.Task, e fs.Edit) error {
 	if stat.Mtime != old.Mtime {
 		edits = append(edits, message.Edit{Kind: message.SetMtime, Position: stat.Mtime})
 	}
+	return stat, edits, nil
+}
+
+// EditInode implements fs.Resizable.
+func (f *outputFile) EditInode(t *node.Task, e fs.Edit) error {
+	stat, edits, err := editAttributes(t, f.out.stat, e)
 	switch {
+	case err != nil:
+		return err
 	case len(edits) == 0:
 	case f.state.Foreign:
 		return abi.EPERM

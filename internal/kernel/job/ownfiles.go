@@ -25,11 +25,14 @@ var viewReadersPart = node.NewPart(func(*node.Node) *viewReaders { return &viewR
 type viewReader struct {
 	job     *job
 	peer    machine.Peer
+	wants   message.ViewPart
 	view    *message.View // that has yet to be sent
+	placed  bool          // it has its mounts where they are now
 	places  fs.MountPlaces
-	covered []string  // as the view has them
-	trees   []ownTree // that are left
-	begun   bool      // the first of those
+	volumes node.Round // asks which of the job's are still there
+	covered []string   // as the view has them
+	trees   []ownTree  // that are left
+	begun   bool       // the first of those
 	sending sending
 	recheck fs.Survey
 	done    message.Done
@@ -66,21 +69,24 @@ func (s *viewReaders) open(n *node.Node, from machine.Peer, m message.ReadView) 
 		n.TellClient(from, unknown(m.Job))
 		return
 	case j.root != nil && j.outer == nil && j.start.Emulated == nil:
-		if view = j.describeView(n); m.Files {
-			s.begin(n, from, j).view = &view
+		if view = j.describeView(n); m.Wants != message.WantsView {
+			s.begin(n, from, j, m.Wants).view = &view
 			return
 		}
 	}
-	if n.TellClient(from, view); m.Files && !view.Absent {
-		s.begin(n, from, j).covered = view.Covered()
+	if m.Wants == message.WantsView || view.Absent {
+		n.TellClient(from, view)
+		return
 	}
+	r := s.begin(n, from, j, m.Wants)
+	r.view, r.placed = &view, true
 }
 
 // begin sends a client the own files of a job.
-func (s *viewReaders) begin(n *node.Node, to machine.Peer, j *job) *viewReader {
+func (s *viewReaders) begin(n *node.Node, to machine.Peer, j *job, wants message.ViewPart) *viewReader {
 	s.detach(to)
 	j.serving++
-	s.of[to] = &viewReader{job: j, peer: to, trees: j.ownTrees(), sending: sending{credit: message.Window}}
+	s.of[to] = &viewReader{job: j, peer: to, wants: wants, trees: j.ownTrees(), sending: sending{credit: message.Window}}
 	n.Spawn(s.of[to])
 	return s.of[to]
 }
@@ -131,16 +137,14 @@ func (j *job) ownTrees() (trees []ownTree) {
 func (r *viewReader) Serve(t *node.Task) (any, error) {
 	n := t.Node
 	if r.view != nil {
-		places, err := r.places.Step(t, r.job.view.Mounts)
-		if err != nil {
+		if err := r.updateView(t); err != nil {
 			return nil, err
 		}
-		r.view.MoveMounts(places, r.job.start.Var)
 		n.TellClient(r.peer, *r.view)
 		r.view, r.covered = nil, r.view.Covered()
 	}
 	for ; len(r.trees) > 0; r.trees = r.trees[1:] {
-		if !r.begun {
+		if !r.begun && r.wants == message.WantsFiles {
 			n.TellClient(r.peer, message.OwnTree{Guest: r.trees[0].guest})
 			r.begun, r.sending.heirs = true, map[string]string{}
 			for _, dir := range r.covered {
@@ -149,10 +153,10 @@ func (r *viewReader) Serve(t *node.Task) (any, error) {
 				}
 			}
 		}
-		if err := r.sending.sendTree(t, r.trees[0].top, r.peer, r.gone); err != nil {
+		if r.begun && r.sending.sendTree(t, r.trees[0].top, r.peer, r.gone) != nil {
 			return nil, r.job.changed.Wait(t)
 		}
-		if err := r.nameUnsteady(t); err != nil {
+		if err := r.stamp(t); err != nil {
 			return nil, err
 		}
 		r.done.Failure, r.done.Partial = cmp.Or(r.done.Failure, r.sending.failure), r.done.Partial || r.sending.tooLong
@@ -167,8 +171,32 @@ func (r *viewReader) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// nameUnsteady surveys a tree again that has been sent, since a process may have outlived the job. Its only error is ErrWait.
-func (r *viewReader) nameUnsteady(t *node.Task) error {
+// updateView finds what has become of the job's mounts. Its only error is ErrWait.
+func (r *viewReader) updateView(t *node.Task) error {
+	if !r.placed {
+		places, err := r.places.Step(t, r.job.view.Mounts)
+		if err != nil {
+			return err
+		}
+		r.view.MoveMounts(places, r.job.start.Var)
+		r.placed = true
+	}
+	for _, v := range r.job.volumes[r.volumes.Len():] {
+		r.volumes.Ask(t, fs.Registrar(t.Node), fs.CheckVolume{Number: v.volume.Number})
+	}
+	if err := r.volumes.Wait(); err != nil {
+		return err
+	}
+	for i, v := range r.job.volumes {
+		if _, err := r.volumes.Answer(i); err != nil {
+			r.view.ForgetVolume(v.name)
+		}
+	}
+	return nil
+}
+
+// stamp surveys a tree, and names what is not as it has been sent, since a process may have outlived the job. Its only error is ErrWait.
+func (r *viewReader) stamp(t *node.Task) error {
 	now, err := r.recheck.Step(t, r.trees[0].top)
 	if err == node.ErrWait {
 		return err
@@ -179,6 +207,9 @@ func (r *viewReader) nameUnsteady(t *node.Task) error {
 		if c := outdated.Take(t.Node); c != nil && !r.gone {
 			t.Node.TellClient(r.peer, message.Unsteady{Path: c.Path})
 		}
+	}
+	if !r.gone {
+		t.Node.TellClient(r.peer, message.Stamp{Guest: r.trees[0].guest, Sum: now.Sum()})
 	}
 	return nil
 }

@@ -14,8 +14,8 @@ import (
 // Invariant: only the first in a record's line may change it.
 
 type progressRecords struct {
-	byKey map[string]*progressRecord
-	keyOf map[machine.Peer]string
+	byKey map[message.ProgressKey]*progressRecord
+	keyOf map[machine.Peer]message.ProgressKey
 }
 
 type progressRecord struct {
@@ -24,7 +24,7 @@ type progressRecord struct {
 }
 
 var progressPart = node.NewPart(func(*node.Node) *progressRecords {
-	return &progressRecords{map[string]*progressRecord{}, map[machine.Peer]string{}}
+	return &progressRecords{map[message.ProgressKey]*progressRecord{}, map[machine.Peer]message.ProgressKey{}}
 })
 
 // receive reports whether a client's message was about a record.
@@ -71,7 +71,7 @@ func (s *progressRecords) detach(n *node.Node, client machine.Peer) {
 }
 
 // StoppedProgress returns a record of a kernel that has stopped. It is empty if there is none.
-func StoppedProgress(n *node.Node, key string) message.Progress {
+func StoppedProgress(n *node.Node, key message.ProgressKey) message.Progress {
 	if r := progressPart.Of(n).byKey[key]; r != nil {
 		return message.Progress{Bytes: r.bytes}
 	}

@@ -69,7 +69,9 @@ func (s *state) permit(n *node.Node, from machine.Peer, user string, m any) (any
 		return m, s.checkOwner(n, user, m.Job)
 	case message.ReadView:
 		return m, s.checkOwner(n, user, m.Job)
-	case message.GetProgress, message.Progress, netmsg.Probe:
+	case message.GetProgress:
+		return m, s.checkOwner(n, user, m.Key.Job)
+	case message.Progress, netmsg.Probe:
 		return m, nil
 	case netmsg.Offer:
 		return m, s.checkOwner(n, user, message.JobID(m.Job))
@@ -106,4 +108,9 @@ func (s *state) checkOwner(n *node.Node, user string, id message.JobID) error {
 func ownAccount(n *node.Node, user string, named foldermsg.Account) foldermsg.Account {
 	sum, kernels := image.Sum(fmt.Append(nil, user, " ", uint64(named))), foldermsg.Account(n.Kernels())
 	return foldermsg.Account(binary.LittleEndian.Uint64(sum[:])>>1)/kernels*kernels + named%kernels
+}
+
+// isTree is for a hash that can be read. A user can put any file in the store.
+func isTree(n *node.Node, index image.Hash) bool {
+	return index == image.Hash{} || image.CheckIndex(n.Disk.Content(index)) == nil
 }

@@ -29,7 +29,7 @@ func sharingOf(c *caps.Call) *sharing {
 }
 
 func (f *sharedInput) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
-	if f.own == nil {
+	if f.over {
 		return nil, nil
 	} else if !c.AtRootOffset {
 		return f.reread(t, c, size)

@@ -39,7 +39,10 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 		return nil, j.changed.Wait(t)
 	}
 	if j.stage == running || s.ask.Begun() {
-		j.interrupted = j.interrupted || s.ending() != 0
+		if !j.interrupted && s.ending() != 0 {
+			j.interrupted = true
+			j.changed.WakeAll()
+		}
 		j.terminated = j.terminated || s.ending() == abi.SIGTERM && !s.Group
 		send := proc.Kill
 		if s.Group {

@@ -41,6 +41,7 @@ func (s *stragglers) Serve(t *node.Task) (any, error) {
 			s.next = n.Now() + stragglerPause
 		} else if s.census.Presence == s.last {
 			fs.KeepFolders(n, s.folders, false)
+			part.Of(n).forgetLeftBy(s.job)
 			n.Spawn(&proc.Tally{Job: s.job})
 			return nil, nil
 		}

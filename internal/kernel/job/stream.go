@@ -62,6 +62,8 @@ type input struct {
 	other, foreign bool
 	failure        string // see message.End
 	ahead          lookahead
+	offset         hostOffset
+	allowance      allowance
 	extents        extents
 	typed          bool // see message.Source
 	waiting        waitingInput
@@ -120,9 +122,14 @@ func (in *input) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		return nil, err
 	}
 	if !c.Tentative && !c.Faults { // bytes that may be put back must not be reported as read
+		var err error
+		if size, err = in.claim(t, c, min(size, in.data.Len())); err != nil {
+			return nil, err
+		}
 		defer in.want(t.Node, 0)
 	}
 	data := in.data.Take(t.Node, size)
+	in.moveOffset(t.Node, int64(len(data)))
 	if in.taken += int64(len(data)); c.Hold {
 		in.activity.Hold(len(data))
 	}
@@ -144,7 +151,11 @@ func (in *input) await(t *node.Task, c *caps.Call, size int) (bool, error) {
 	if in.data.Len() > 0 {
 		return true, nil
 	}
-	in.want(t.Node, size)
+	if in.typed && c.Nonblocking() && !in.isComing(t) { // with credit the client would take what comes later
+		in.watch(t)
+	} else {
+		in.want(t.Node, size)
+	}
 	if in.ended {
 		return false, nil
 	}
@@ -160,6 +171,7 @@ func (in *input) Activity() *ipc.Activity { return &in.activity }
 func (in *input) Rewind(n *node.Node, data []byte) {
 	in.data.PutFirst(n, data)
 	in.taken -= int64(len(data))
+	in.moveOffset(n, -int64(len(data)))
 	in.activity.Arrived()
 }
 
@@ -258,7 +270,8 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 
 // put is the one way into the transcript.
 func (out *output) put(n *node.Node, edit message.Edit, data []byte) {
-	out.stdin.report(n, mostMarks) // whoever sees this output may go on to read the pipe
+	out.stdin.report(n, mostMarks) // whoever sees this output may go on to read the input
+	out.stdin.tellOffset(n)
 	out.transcript.write(n, out.which, edit, data)
 }
 

@@ -43,6 +43,7 @@ func newStreams(n *node.Node, lasting bool, owner cred.Owner) *streams {
 func (s *streams) join(n *node.Node, client machine.Peer) {
 	s.stdin.client, s.wantClient = client, false
 	s.stdin.report(n, mostMarks)
+	s.stdin.tellOffset(n)
 	s.stdin.activity.Changed() // so that those who wait ask it for input
 	s.transcript.send(n)
 	s.wakeWriters()
@@ -52,6 +53,8 @@ func (s *streams) join(n *node.Node, client machine.Peer) {
 func (s *streams) part() {
 	s.stdin.client, s.stdin.credit, s.transcript.reader = 0, 0, nil
 	s.stdin.watched, s.stdin.waiting = false, waitingInput{}
+	s.stdin.ahead.claim, s.stdin.offset.call, s.stdin.offset.inDoubt = nil, nil, true
+	s.stdin.activity.Wake()
 	if s.file != nil {
 		s.file.part()
 	}
@@ -220,7 +223,8 @@ func (s *streams) stalled(n *node.Node) bool {
 		asking := out.file != nil && out.file.question != nil
 		return out.isOpen() && !out.ended && (asking || s.transcript.room(n, out.which) < s.leastRoom())
 	}
-	return s.wantClient || full(s.stdout) || full(s.stderr) || s.file != nil && (s.file.questioning || s.file.question != nil)
+	reading := s.stdin.ahead.claim != nil || s.stdin.offset.call != nil || s.file != nil && (s.file.questioning || s.file.question != nil)
+	return s.wantClient || full(s.stdout) || full(s.stderr) || reading
 }
 
 // lastRead returns nil once the screen, if there is one, has shown all that has been written.

@@ -84,10 +84,11 @@ func (c *chunk) toBreak(offset int64, most int) (data []byte, partial bool) {
 
 // A reader is a client's place in a transcript.
 type reader struct {
-	client  machine.Peer
-	inOrder bool
-	ungated bool
-	cursors [message.Streams]cursor
+	client   machine.Peer
+	inOrder  bool
+	ungated  bool
+	cursors  [message.Streams]cursor
+	delivery delivery
 }
 
 type cursor struct {
@@ -151,7 +152,7 @@ func (tr *transcript) limit(n *node.Node) int64 {
 		return message.LeastOutput
 	}
 	others := part.Of(n).output - tr.size
-	return min(max(int64(n.Self().Memory/8)-others, message.LeastOutput), message.MostOutput)
+	return min(max(int64(n.Self().MostOutput())-others, message.LeastOutput), message.MostOutput)
 }
 
 // droppable is at most what trim can free.

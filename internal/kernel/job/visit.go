@@ -10,6 +10,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
 	"rookery/internal/storage/image"
 )
 
@@ -54,6 +55,9 @@ func (s *state) enter(n *node.Node, start *message.Start) (*job, error) {
 // visit gives a new job the files of an outer one.
 func (j *job) visit(n *node.Node, outer *job) {
 	j.outer, j.view, j.folders = outer, outer.view, outer.folders
+	if entered := part.Of(n).find(j.start.In); entered != nil { // which may itself be a visitor
+		j.view.Network = entered.view.Network
+	}
 	j.volumes = slices.Clone(outer.volumes)
 	keepVolumes(n, j.volumes, 1)
 	if j.start.Carried != (image.Hash{}) {
@@ -83,13 +87,35 @@ func (j *job) leave() {
 
 // endVisits returns nil once the visitors of a job that ends have no process left. A copy may go on.
 func (j *job) endVisits(t *node.Task) (err error) {
-	for _, v := range j.visitors {
-		if v.start.Copies {
+	for _, v := range cmp.Or(j.outer, j).visitors {
+		if v.start.Copies || j.outer != nil && v.start.In != j.id {
 			continue
 		}
 		if v.stop(t.Node, stopGrace); v.isBeingStopped() {
 			err = v.changed.Wait(t)
 		}
 	}
+	for len(j.leftByVisitors) > 0 && j.stopping != nil && err == nil {
+		if _, err = j.leftByVisitors[0].Serve(t); err == nil {
+			j.leftByVisitors = j.leftByVisitors[1:]
+		}
+	}
 	return err
+}
+
+// bequeath is for a job that has ended. What a visitor has left running is killed if its outer job's processes are.
+func (j *job) bequeath() {
+	if j.outer != nil && j.outer.stage <= draining && j.stopping == nil && !j.start.Copies {
+		j.hasStragglers = true
+		j.outer.leftByVisitors = append(j.outer.leftByVisitors, &proc.Tally{Job: j.root.Job, Kill: true})
+	}
+}
+
+// forgetLeftBy is for a visitor whose last process has ended.
+func (s *state) forgetLeftBy(visitor node.Name) {
+	for _, j := range s.jobs {
+		if j.stopping == nil {
+			j.leftByVisitors = slices.DeleteFunc(j.leftByVisitors, func(kill *proc.Tally) bool { return kill.Job == visitor })
+		}
+	}
 }

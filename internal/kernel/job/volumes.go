@@ -78,7 +78,7 @@ func (l *launch) openFolder(t *node.Task, j *job, m message.Mount, owner cred.Ow
 	} else if e != nil {
 		program = path.Join("/", j.start.Cwd, e.Program)
 	}
-	v, err := fs.MountFolder(t, &l.folder, m.Live, m.Dir, program, m.ReadOnly, owner)
+	v, err := fs.MountFolder(t, &l.folder, m.Live, m.Terms, m.Dir, program, m.ReadOnly, owner)
 	switch err {
 	case nil:
 		if !slices.Contains(j.folders, v) {
@@ -89,6 +89,8 @@ func (l *launch) openFolder(t *node.Task, j *job, m message.Mount, owner cred.Ow
 		if j.stopping != nil {
 			l.folder.Interrupt(t)
 		}
+	case abi.EXDEV:
+		err = fmt.Errorf("the folder %s cannot be used: %w", m.Dir, foldermsg.ErrOtherMounts)
 	case abi.ERESTARTNOINTR:
 		err = fmt.Errorf("the job was stopped while it waited for the server of %s", m.Dir)
 	default:

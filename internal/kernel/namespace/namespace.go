@@ -9,6 +9,9 @@
 package namespace
 
 import (
+	"maps"
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -129,6 +132,11 @@ func (r *Record) Resize(n *node.Node, bytes int) error {
 
 // Look returns the record of a namespace that is homed on n, or nil.
 func Look(n *node.Node, id ID) *Record { return part.Of(n).records[id] }
+
+// HomedOn lists the namespaces of a kind that Look finds.
+func HomedOn(n *node.Node, kind cred.NamespaceKind) []ID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(part.Of(n).records)), func(id ID) bool { return Kind(id) != kind })
+}
 
 // Peek returns the value of a namespace, if it is homed on n or granted.
 func Peek[V any](n *node.Node, id ID) (value V, known bool) {

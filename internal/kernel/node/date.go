@@ -16,6 +16,7 @@ type calendar struct {
 	// ahead is how far Date is ahead of Now, and leastAhead the least that it has been since timers last heard of it.
 	ahead, leastAhead int64
 	jumps             uint64
+	others            othersDates
 }
 
 // noticedJump is the least jump of the date for which timers are woken. One that is by the date may be so late.

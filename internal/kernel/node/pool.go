@@ -58,6 +58,14 @@ func (c *Core) MostBuffered() uint64 {
 	return c.Memory / 4
 }
 
+// MostOutput bounds what a kernel keeps of its jobs' output. It follows the share too, since all the kernels may keep that much at once.
+func (c *Core) MostOutput() uint64 {
+	if c.Rationed() {
+		return min(c.Memory/8, c.Share/4)
+	}
+	return c.Memory / 8
+}
+
 // Rationed reports that the host's memory is the limit, and not the chip's.
 func (c *Core) Rationed() bool { return c.Nominal != 0 }
 

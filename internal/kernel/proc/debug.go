@@ -23,6 +23,7 @@ type tracing struct {
 	At       node.ID      // whose client that is
 	// Follows says that all this outlasts exec, and that children inherit it.
 	Follows bool
+	Events  uint32 // the last debug.Halted.Serial
 	// Halted holds every thread but Only.
 	Halted bool
 	Only   PID
@@ -206,6 +207,9 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 	case debug.Pause:
 		p.pause()
 	case debug.Resume:
+		if d.Heard != m.Events {
+			break
+		}
 		m.Halted, m.Only, m.Follows = d.TID != 0, d.TID, d.Follows
 		if m.Watchpoints = nil; len(d.Watchpoints) > 0 {
 			m.Watchpoints = new(d.Watchpoints)

@@ -68,7 +68,8 @@ func (l *lastNews) Serve(t *node.Task) (any, error) {
 // haltForEvent is for a process whose debugger follows forks and execs. It is told even if the process has halted already.
 func (p *Process) haltForEvent(news debug.Halted) {
 	if p.groupState.Follows {
-		news.PID = p.PID
+		p.groupState.Events++
+		news.PID, news.Serial = p.PID, p.groupState.Events
 		p.pause()
 		p.groupState.tell(p.table.node, news)
 	}
@@ -89,6 +90,7 @@ func (t *Thread) followFork(child *Process) {
 	}
 	t.Process.haltForEvent(news)
 	child.groupState.tracing = t.Process.groupState.tracing
+	child.groupState.Events = 0
 }
 
 // awaitsVfork reports whether the thread is in a vfork, which it cannot leave until its child runs.

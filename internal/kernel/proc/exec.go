@@ -293,6 +293,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
 	p.directories.cwd = cwd
+	p.publishTimed()
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	first.Credentials, first.CPU, first.Mask = a.Credentials, program.CPU, program.Blocked&^unblockable

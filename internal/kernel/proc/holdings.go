@@ -17,22 +17,29 @@ type Holdings struct {
 	Freeing bool
 }
 
-// A Holding is the memory that one job's processes have mapped, and its largest process.
+// A Holding is the memory that one job's processes have mapped.
 type Holding struct {
-	Job     node.Name
-	Bytes   uint64
-	Largest Victim
+	Job   node.Name
+	Bytes uint64
+	Parts []Portion
 	// Excused is the part of Bytes that does not count when the pool chooses a victim (vm/regroup.go).
 	Excused uint64
 }
 
-// A Victim is a process, and a kernel on which it holds so many Bytes.
+// A Victim is a process that holds so many Bytes, and the kernel on which it holds the most.
 type Victim struct {
 	Kernel node.ID
 	PID    PID
 	Bytes  uint64
-	// Badness is Bytes as its oom_score_adj has them count.
-	Badness int64
+}
+
+// A Portion is what one process holds on one kernel.
+type Portion struct {
+	Victim
+	// Blamed is the part of Bytes that is not excused.
+	Blamed int64
+	// Bias is what its oom_score_adj adds, once for the whole process.
+	Bias int64
 }
 
 const (
@@ -108,7 +115,8 @@ func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
 			if job == (node.Name{}) {
 				excused = min(bytes, p.Space.Excused())
 			}
-			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes, Badness(k.node, bytes-excused, p.groupState.OOMAdjust)}, excused})
+			part := Portion{Victim{k.node.ID, p.PID, bytes}, int64(bytes - excused), Badness(k.node, 0, p.groupState.OOMAdjust)}
+			h.add(Holding{p.Job, bytes, []Portion{part}, excused})
 		}
 	}
 	return h
@@ -125,14 +133,24 @@ func (h *Holdings) Add(other Holdings) {
 func (h *Holdings) add(one Holding) {
 	i := slices.IndexFunc(h.Jobs, func(other Holding) bool { return other.Job == one.Job })
 	if i < 0 {
-		h.Jobs = append(h.Jobs, one)
-		return
+		i, h.Jobs = len(h.Jobs), append(h.Jobs, Holding{Job: one.Job})
 	}
 	h.Jobs[i].Bytes += one.Bytes
 	h.Jobs[i].Excused += one.Excused
-	if one.Largest.Badness > h.Jobs[i].Largest.Badness {
-		h.Jobs[i].Largest = one.Largest
+	h.Jobs[i].Parts = append(h.Jobs[i].Parts, one.Parts...)
+}
+
+// largest weighs each process by what it holds on all the kernels together.
+func (h Holding) largest() Victim {
+	bytes, blamed := map[PID]uint64{}, map[PID]int64{}
+	for _, part := range h.Parts {
+		bytes[part.PID] += part.Bytes
+		blamed[part.PID] += part.Blamed
 	}
+	worst := slices.MaxFunc(h.Parts, func(a, b Portion) int {
+		return cmp.Or(cmp.Compare(blamed[a.PID]+a.Bias, blamed[b.PID]+b.Bias), cmp.Compare(a.Blamed, b.Blamed))
+	})
+	return Victim{worst.Kernel, worst.PID, bytes[worst.PID]}
 }
 
 // Bytes is what all the jobs hold.
@@ -148,7 +166,7 @@ func (h *Holdings) Victim() (_ Victim, found bool) {
 	if h.Freeing || len(h.Jobs) == 0 {
 		return Victim{}, false
 	}
-	return slices.MaxFunc(h.Jobs, func(a, b Holding) int { return cmp.Compare(a.Bytes-a.Excused, b.Bytes-b.Excused) }).Largest, true
+	return slices.MaxFunc(h.Jobs, func(a, b Holding) int { return cmp.Compare(a.Bytes-a.Excused, b.Bytes-b.Excused) }).largest(), true
 }
 
 // Condemn kills a process for want of memory.

@@ -88,17 +88,20 @@ func (f *Filters) Extends(older *Filters) bool {
 
 // compile admits only the instructions that Linux admits in a filter.
 func compile(raw []bpf.RawInstruction) (machine, error) {
+	const jump, loadWord, loadLength, negate = 0x05, 0x20, 0x80, 0x84
 	program := make([]bpf.Instruction, len(raw))
 	for i := range raw {
 		program[i] = raw[i].Disassemble()
-		valid := true
+		valid, op := true, raw[i].Op // the library overlooks some of its bits
 		switch in := program[i].(type) {
 		case bpf.LoadAbsolute:
-			valid = in.Size == 4 && in.Off%4 == 0 && in.Off < dataSize
+			valid = op == loadWord && in.Off%4 == 0 && in.Off < dataSize
 		case bpf.LoadExtension:
-			valid, program[i] = in.Num == bpf.ExtLen, bpf.LoadConstant{Dst: bpf.Register(raw[i].Op & 1), Val: dataSize}
+			valid, program[i] = op&^1 == loadLength, bpf.LoadConstant{Dst: bpf.Register(op & 1), Val: dataSize}
 		case bpf.NegateA:
-			program[i] = bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: math.MaxUint32}
+			valid, program[i] = op == negate, bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: math.MaxUint32}
+		case bpf.Jump:
+			valid = op == jump
 		case bpf.ALUOpConstant:
 			valid = isOperation(in.Op) && (in.Val < 32 || in.Op != bpf.ALUOpShiftLeft && in.Op != bpf.ALUOpShiftRight)
 		case bpf.ALUOpX:
@@ -106,7 +109,7 @@ func compile(raw []bpf.RawInstruction) (machine, error) {
 		case bpf.RawInstruction, bpf.LoadIndirect, bpf.LoadMemShift:
 			valid = false
 		}
-		if !valid {
+		if !valid || op > math.MaxUint8 {
 			return nil, abi.EINVAL
 		}
 	}

@@ -20,7 +20,7 @@ func init() {
 		Syscall{Name: "mlock", Run: lockRange(marking(vm.Locked, vm.OnFault))},
 		Syscall{Name: "mlock2", Run: sysMlock2},
 		Syscall{Name: "munlock", Run: lockRange(marking(0, vm.Locked|vm.OnFault))},
-		Syscall{Name: "mlockall", Run: sysMlockall, Gap: "only what mmap adds later is given memory before it is touched"},
+		Syscall{Name: "mlockall", Run: sysMlockall},
 		Syscall{Name: "munlockall", Run: func(c *Call) (uint64, error) { return markAll(c, 0, vm.Locked|vm.OnFault, 0) }},
 	)
 }
@@ -171,6 +171,9 @@ func sysMlockall(c *Call) (uint64, error) {
 type markAllState struct {
 	limits memoryLimits
 	round  node.Round
+	// Once all is marked, the mappings are listed, and those that are left are given memory.
+	marked, listed bool
+	left           []populating
 }
 
 var markingAll = stateOf[markAllState]()
@@ -181,6 +184,9 @@ func markAll(c *Call, set, clear, future vm.Marks) (uint64, error) {
 		return 0, err
 	}
 	s := markingAll(c)
+	if s.marked {
+		return 0, s.populate(c)
+	}
 	var err error
 	if set|future != 0 {
 		err = s.limits.admitLocking(c, 0, vm.Top*truth(set != 0), true)
@@ -191,7 +197,31 @@ func markAll(c *Call, set, clear, future vm.Marks) (uint64, error) {
 	if err == nil {
 		err = c.Mem.Space.MarkAll(c.Task, &s.round, set, clear)
 	}
-	return 0, s.limits.end(c, err)
+	if err = s.limits.end(c, err); err != nil || set != vm.Locked {
+		return 0, err
+	}
+	s.marked, s.round = true, node.Round{}
+	return 0, s.populate(c)
+}
+
+// populate passes over a mapping that cannot be touched, as Linux does.
+func (s *markAllState) populate(c *Call) error {
+	if !s.listed {
+		mappings, err := c.Mem.Space.List(c.Task, &s.round)
+		if err != nil {
+			return err
+		}
+		for _, m := range mappings {
+			s.left = append(s.left, populating{next: m.ShownStart, end: m.End})
+		}
+		s.listed = true
+	}
+	for ; len(s.left) > 0; s.left = s.left[1:] {
+		if err := s.left[0].step(c); err == node.ErrWait || err == abi.ERESTARTNOINTR {
+			return err
+		}
+	}
+	return nil
 }
 
 type setNewMarks vm.Marks

@@ -86,7 +86,7 @@ func (e *copyEnd) open(c *Call, fd int, pointer uint64) (err error) {
 		}
 		e.offsetLoaded = true
 	}
-	if e.stat, err = caps.DoCap[abi.Stat](c.Task, &e.asks[0], e.cap, new(caps.Stat)); err != nil {
+	if e.stat, err = caps.DoCap[abi.Stat](c.Task, &e.asks[0], e.cap, caps.StatForCopy()); err != nil {
 		return err
 	}
 	e.status, err = caps.DoCap[caps.Status](c.Task, &e.asks[1], e.cap, caps.Describe{})

@@ -115,7 +115,7 @@ func futexDeadline(c *Call, absolute bool) (int64, error) {
 func futexIsPrivate(c *Call) bool { return c.Int(1)&abi.FUTEX_PRIVATE_FLAG != 0 }
 
 func futexWake(c *Call, ask *node.Ask, addr uint64, wake vm.FutexWake) (_ uint64, err error) {
-	if !ask.Begun() {
+	if wake.Plain = true; !ask.Begun() {
 		if wake.Key, err = c.Mem.WakeKey(addr, futexIsPrivate(c)); err != nil {
 			return 0, err
 		}

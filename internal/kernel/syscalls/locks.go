@@ -12,7 +12,7 @@ func init() {
 }
 
 func sysFlock(c *Call) (uint64, error) {
-	op := &fs.Flock{Wait: c.Int(1)&abi.LOCK_NB == 0, PID: c.Thread.Process.PID}
+	op := &fs.Flock{Wait: c.Int(1)&abi.LOCK_NB == 0, PID: c.Thread.Process.PID, Job: c.Thread.Process.Job}
 	switch c.Int(1) &^ abi.LOCK_NB {
 	case abi.LOCK_SH:
 		op.Type = abi.F_RDLCK
@@ -45,6 +45,7 @@ func fcntlLock(c *Call) (uint64, error) {
 	}
 	op := &fs.RecordLock{
 		Lock: s.lock,
+		Job:  c.Thread.Process.Job,
 		Test: command == abi.F_GETLK || command == abi.F_OFD_GETLK,
 		Wait: command == abi.F_SETLKW || command == abi.F_OFD_SETLKW,
 	}

@@ -14,11 +14,11 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "brk", Run: sysBrk},
+		Syscall{Name: "brk", Run: growing((*growth).brk)},
 		Syscall{Name: "mmap", Run: sysMmap, Changes: true, Gap: "no huge pages"},
 		Syscall{Name: "munmap", Run: sysMunmap, Changes: true},
 		Syscall{Name: "mprotect", Run: sysMprotect, Changes: true},
-		Syscall{Name: "mremap", Run: sysMremap, Changes: true, Gap: "no MREMAP_DONTUNMAP"},
+		Syscall{Name: "mremap", Run: growing((*growth).mremap), Changes: true, Gap: "no MREMAP_DONTUNMAP"},
 		// A store to code takes effect at once, on every kernel.
 		Syscall{Name: "riscv_flush_icache", Run: succeed},
 	)
@@ -27,16 +27,51 @@ func init() {
 // succeed is for a call whose effect always holds already.
 func succeed(*Call) (uint64, error) { return 0, nil }
 
-var brkLimits = stateOf[memoryLimits]()
+// A growth is the state of brk and mremap.
+type growth struct {
+	limits memoryLimits
+	// These find the old break, and the old mapping's marks.
+	asking node.Ask
+	marks  *vm.Marks
+	// result is set while what has been added to a locked mapping is given memory.
+	result     uint64
+	populating populating
+}
 
-func sysBrk(c *Call) (uint64, error) {
-	limits := brkLimits(c)
+var growthOf = stateOf[growth]()
+
+// growing makes a handler of a step that may set the range to populate.
+func growing(step func(*growth, *Call) (uint64, error)) handler {
+	return func(c *Call) (uint64, error) {
+		g := growthOf(c)
+		if g.result == 0 {
+			result, err := step(g, c)
+			if err = g.limits.end(c, err); err != nil || g.populating.next >= g.populating.end {
+				return result, err
+			}
+			g.result = result
+		}
+		return g.result, onlyWaiting(g.populating.step(c))
+	}
+}
+
+func (g *growth) brk(c *Call) (uint64, error) {
+	limits := &g.limits
 	if err := limits.load(c, 0, 0); err != nil {
 		return 0, err
 	}
-	end, err := c.Mem.Space.Break(c.Task, &c.Ask, c.Args[0], limits.room(true), limits.marks)
-	c.Changed = end == c.Args[0]
-	return end, limits.end(c, err)
+	if limits.marks == vm.Locked {
+		old, err := c.Mem.Space.Break(c.Task, &g.asking, 0, 0, 0)
+		if err != nil {
+			return 0, err
+		}
+		g.populating.next = vm.RoundUp(old)
+	}
+	end, err := c.Mem.Space.Break(c.Task, &c.Ask, c.Args[0], min(limits.room(true), limits.lockedRoom()), limits.marks)
+	if c.Changed = end == c.Args[0]; limits.marks == vm.Locked {
+		g.populating.end = vm.RoundUp(end)
+	}
+	return end, err
 }
 
 // pages returns the end of the range of whole pages that starts at addr, or false if it makes no sense.
@@ -249,9 +284,7 @@ func noteProtected(t *proc.Thread, args *[6]uint64) {
 	}
 }
 
-var remapLimits = stateOf[memoryLimits]()
-
-func sysMremap(c *Call) (uint64, error) {
+func (g *growth) mremap(c *Call) (uint64, error) {
 	start, flags, to := c.Args[0], c.Args[3], c.Args[4]
 	end, fits := pages(start, c.Args[1])
 	newSize, newFits := pages(0, c.Args[2])
@@ -265,15 +298,34 @@ func sysMremap(c *Call) (uint64, error) {
 		}
 		r.To = to
 	}
-	limits := remapLimits(c)
 	if newSize > r.Size {
-		if err := limits.load(c, start, end); err != nil {
+		if err := g.admit(c, start, end, newSize-r.Size); err != nil {
 			return 0, err
-		}
-		if newSize-r.Size > limits.room(limits.used.Within.Data > 0) {
-			return 0, limits.end(c, abi.ENOMEM)
 		}
 	}
 	addr, err := r.Do(c.Task, &c.Ask, c.Mem.Space)
-	return addr, limits.end(c, err)
+	if g.limits.locks && *g.marks&vm.OnFault == 0 {
+		g.populating = populating{next: addr + r.Size, end: addr + newSize}
+	}
+	return addr, err
+}
+
+// admit checks that a mapping may grow by so many bytes.
+func (g *growth) admit(c *Call, start, end, more uint64) error {
+	if g.marks == nil {
+		marks, err := c.Mem.Space.MarksAt(c.Task, start)
+		if err == node.ErrWait {
+			return err
+		}
+		g.marks, g.limits.locks = &marks, marks&vm.Locked != 0
+	}
+	switch err := g.limits.load(c, start, end); {
+	case err != nil:
+		return err
+	case g.limits.locks && more > g.limits.lockedRoom():
+		return abi.EAGAIN
+	case more > g.limits.room(g.limits.used.Within.Data > 0):
+		return abi.ENOMEM
+	}
+	return nil
 }

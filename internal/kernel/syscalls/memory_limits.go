@@ -47,6 +47,8 @@ func (l *memoryLimits) end(c *Call, err error) error {
 
 func (l *memoryLimits) dataRoom() uint64 { return l.data - min(l.data, l.used.All.Data) }
 
+func (l *memoryLimits) lockedRoom() uint64 { return l.locked - min(l.locked, l.used.All.Locked) }
+
 // room is how many more bytes may be mapped. Data is what is private and writable.
 func (l *memoryLimits) room(data bool) uint64 {
 	room := l.size - min(l.size, l.used.All.Size)

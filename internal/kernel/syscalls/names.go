@@ -102,7 +102,10 @@ func pathsAt(c *Call, fromFlags int) (*pathPair, error) {
 
 func sysLinkat(c *Call) (uint64, error) {
 	flags := c.Int(4)
-	if flags&^(abi.AT_SYMLINK_FOLLOW|abi.AT_EMPTY_PATH) != 0 {
+	acrossShm := flags == abi.LinkAcrossShm && c.Thread.Capable(abi.CAP_SYS_ADMIN)
+	if acrossShm {
+		flags = 0
+	} else if flags&^(abi.AT_SYMLINK_FOLLOW|abi.AT_EMPTY_PATH) != 0 {
 		return 0, abi.EINVAL
 	}
 	if flags&abi.AT_SYMLINK_FOLLOW == 0 {
@@ -112,6 +115,7 @@ func sysLinkat(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	p.from.AcrossShm = acrossShm
 	return 0, p.from.Link(c.Task, &p.to.Path)
 }
 

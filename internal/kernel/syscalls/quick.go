@@ -68,7 +68,7 @@ func isSmallRange(addr, size uint64) bool {
 // unlimited returns the process's attributes, if they are here and set no limit to its memory.
 func unlimited(t *proc.Thread) *proc.Attributes {
 	a := t.Process.PeekAttributes()
-	if a == nil || a.NewMarks != 0 && !t.Capable(abi.CAP_IPC_LOCK) || min(a.Limits[abi.RLIMIT_AS].Cur, a.Limits[abi.RLIMIT_DATA].Cur) != abi.RLIM_INFINITY {
+	if a == nil || a.NewMarks == vm.Locked || a.NewMarks != 0 && !t.Capable(abi.CAP_IPC_LOCK) || min(a.Limits[abi.RLIMIT_AS].Cur, a.Limits[abi.RLIMIT_DATA].Cur) != abi.RLIM_INFINITY {
 		return nil
 	}
 	return a

@@ -22,6 +22,7 @@ func init() { codec.Register((*cleanPages)(nil), storeGrant{}, Stores{}) }
 func (o *Object) noteStore(index uint64) {
 	if p := o.pages.at(index); !p.is(pageDirty) {
 		p.set(pageDirty)
+		p.clear(pageReserved)
 		o.storedAt = o.memory.node.ChangeTime()
 	}
 }

@@ -86,7 +86,9 @@ func (o *Object) beneath(index uint64) *[PageSize]byte {
 		if o.mappedBase == nil {
 			o.mappedBase = o.memory.node.Disk.Map(o.base)
 		}
-		return pageOf(o.mappedBase.Bytes, index)
+		if content := o.mappedBase.Bytes; index<<pageShift < uint64(len(content)) { // only a client has vouched for its size
+			return pageOf(content, index)
+		}
 	}
 	return &zeros
 }

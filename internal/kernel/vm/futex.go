@@ -305,6 +305,8 @@ type FutexWake struct {
 	Count int
 	// Heir, unless it is 0, is the one to wake. No other wake reaches an heir.
 	Heir int32
+	// Plain says that it is a guest's own, which is not for a sleeper with a Claim.
+	Plain bool
 }
 
 // Serve runs at the futex's home.
@@ -315,7 +317,9 @@ func (w FutexWake) Serve(t *node.Task) (any, error) {
 	}
 	w.Key.noteWake(t.Node)
 	taken := m.takeSleepers(w.Key, w.Count, func(s *sleeper) bool {
-		if s.heir || w.Heir != 0 {
+		if w.Plain && s.claim != (Claim{}) {
+			return false
+		} else if s.heir || w.Heir != 0 {
 			return s.heir && s.claim.TID == w.Heir
 		}
 		return s.bits&w.Bits != 0
@@ -323,5 +327,13 @@ func (w FutexWake) Serve(t *node.Task) (any, error) {
 	for _, s := range taken {
 		s.wake()
 	}
+	if w.Plain && m.meetsClaim(w.Key, len(taken), w.Count) {
+		return nil, abi.EINVAL
+	}
 	return uint64(len(taken)), nil
+}
+
+// meetsClaim reports whether a wake or a requeue would go on to a thread with a Claim, at which Linux's fails.
+func (m *Memory) meetsClaim(key FutexKey, taken, wanted int) bool {
+	return taken < wanted && len(m.claimants[key]) > 0
 }

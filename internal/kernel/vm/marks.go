@@ -46,6 +46,15 @@ func (m *Mapping) anonymous() bool { return m.Source == nil || m.Source.Zeros() 
 // populated reports whether all of its pages count as being in memory.
 func (m *Mapping) populated() bool { return m.Marks&(Locked|OnFault) == Locked }
 
+// MarksAt returns those of the mapping at an address. It may return ErrWait.
+func (s *Space) MarksAt(t *node.Task, addr uint64) (Marks, error) {
+	_, m, err := s.mapping(t, addr, 0)
+	if err != nil {
+		return 0, err
+	}
+	return m.Marks, nil
+}
+
 func (terms Terms) check(m *Mapping) error {
 	switch {
 	case terms.IfLocked != 0 && m.Marks&Locked != 0:

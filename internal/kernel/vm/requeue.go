@@ -3,6 +3,7 @@ package vm
 import (
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
@@ -45,7 +46,7 @@ func (r *FutexRequeue) Serve(t *node.Task) (any, error) {
 			return nil, ErrOvertaken
 		}
 		if request.Places = r.take(m); len(request.Places) == 0 {
-			return r.finish(), nil
+			return r.finish(m)
 		}
 		m.requeueing[r.Key] = new(node.Queue)
 	}
@@ -54,7 +55,7 @@ func (r *FutexRequeue) Serve(t *node.Task) (any, error) {
 	}
 	m.requeueing[r.Key].WakeAll()
 	delete(m.requeueing, r.Key)
-	return r.finish(), nil
+	return r.finish(m)
 }
 
 // isOvertaken reports whether a wake or a sleep has come first that may have followed a change of the word.
@@ -81,13 +82,16 @@ func (r *FutexRequeue) take(m *Memory) (places []sleepersPlace) {
 	return places
 }
 
-func (r *FutexRequeue) finish() uint64 {
+func (r *FutexRequeue) finish(m *Memory) (any, error) {
 	for _, s := range r.taken {
 		if s.leaving {
 			s.wake()
 		}
 	}
-	return uint64(len(r.taken))
+	if m.meetsClaim(r.Key, len(r.taken), r.Count+r.More) {
+		return nil, abi.EINVAL
+	}
+	return uint64(len(r.taken)), nil
 }
 
 type sleepersPlace struct {

@@ -65,14 +65,14 @@ func (s *Source) Read(t *node.Task, buf []byte, offset int64) (int, error) {
 	if s.Object != (ObjectID{}) {
 		return ReadObject(t, s.Object, offset+int64(len(buf)), buf, offset)
 	}
-	return copy(buf, s.bytes(t.Node)[offset:]), nil
+	if content := s.bytes(t.Node); offset < int64(len(content)) {
+		return copy(buf, content[offset:]), nil
+	}
+	return 0, ErrBeyondEnd
 }
 
 // Peek is Read for a caller that does not know the size. Beyond the end it gives an error, or zeros.
 func (s *Source) Peek(t *node.Task, buf []byte, offset int64) (int, error) {
-	if s.Object == (ObjectID{}) && offset >= int64(len(s.bytes(t.Node))) {
-		return 0, ErrBeyondEnd
-	}
 	n, err := s.Read(t, buf, offset)
 	if n == 0 && err == nil {
 		err = ErrBeyondEnd

@@ -18,6 +18,7 @@ import (
 type process struct {
 	pid          int32
 	running      bool
+	heard        uint32 // as in debug.Request
 	watchpoints  []riscv.Watchpoint
 	*breakpoints // shared with a child of vfork
 	// reported has the signal that each thread was said to have halted for, until that thread is resumed.
@@ -67,7 +68,7 @@ func (s *stub) hear(news debug.Halted) {
 	case news.Event == debug.Forked:
 		s.add(news.Child, &breakpoints{parent.told, slices.Clone(parent.planted)})
 	}
-	s.pending = append(s.pending, news)
+	s.pending, parent.heard = append(s.pending, news), max(parent.heard, news.Serial)
 }
 
 func (s *stub) hearAll() {
@@ -186,7 +187,7 @@ func (s *stub) resume(actions []string) string {
 
 // prepare gives a process's threads their signals, if any action is for it, and returns what resumes them.
 func (s *stub) prepare(p *process, actions []string) (r debug.Request, resumed bool) {
-	r = debug.Request{Op: debug.Resume, PID: p.pid, Watchpoints: p.watchpoints, Follows: s.follows}
+	r = debug.Request{Op: debug.Resume, PID: p.pid, Watchpoints: p.watchpoints, Follows: s.follows, Heard: p.heard}
 	setSignal := func(tid int32, signal int) {
 		s.target.Ask(debug.Request{Op: debug.SetSignal, PID: p.pid, TID: tid, Signal: signal, Reported: p.reported[tid]})
 		delete(p.reported, tid)

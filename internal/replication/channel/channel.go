@@ -45,6 +45,8 @@ const (
 	FlagHurry
 	// FlagAnswer says that a poke has found nothing missing.
 	FlagAnswer
+	// FlagUser is set by a host on each batch that has come with a user's key.
+	FlagUser
 )
 
 // Batch is the one frame of a channel, in either direction: some messages, and where its sender stands.
@@ -85,6 +87,18 @@ func (b *Batch) Code(c *wire.Coder) {
 	} else if c.Reading {
 		b.Stamp = wire.Position{}
 	}
+}
+
+// IsOverweight reports that it has more than any End would put in it.
+func (b *Batch) IsOverweight() bool {
+	size := 0
+	for _, payload := range b.Messages {
+		if size >= maxBatch || len(payload) > machine.MaxPayload {
+			return true
+		}
+		size += Weight(payload)
+	}
+	return false
 }
 
 // Route is where a kernel was last seen to be led.

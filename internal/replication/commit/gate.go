@@ -34,7 +34,9 @@ type GateConfig struct {
 	Seats func(kernel int) []int
 	// Process is random, and tells this process's flushes from any other's.
 	Process uint64
-	Host    GateHost
+	// HasCopies says that an earlier process of the instance has left rescue copies.
+	HasCopies bool
+	Host      GateHost
 }
 
 // GateHost is the instance around a Gate. None of its methods may call the Gate.
@@ -102,6 +104,8 @@ func NewGate(cfg GateConfig) *Gate {
 	g := &Gate{cfg: cfg, next: 1, due: never, wakeAt: never}
 	if cfg.Mode.Flushes() {
 		g.shunned, g.joined = make([]int64, cfg.Instances-cfg.Kernels), map[int]FlushName{}
+		g.mayHaveCopies = cfg.HasCopies
+		g.tidyCopies(true)
 	}
 	return g
 }

@@ -30,14 +30,16 @@ const (
 	ProbeSpare
 	// CopyLogs reads some logs of an instance, and has each synced in as many spare folders as make a majority of its seats.
 	CopyLogs
-	// DropCopies removes all that the process has had copied.
+	// DropCopies removes all that the instance has had copied, by any of its processes.
 	DropCopies
 )
 
 // RescueOrder is one piece of work for the rescuer. Orders may be done side by side.
 type RescueOrder struct {
-	Task     RescueTask
-	Flush    FlushName
+	Task  RescueTask
+	Flush FlushName
+	// Owner is the instance that gives the order.
+	Owner    int
 	Instance int
 	Kernels  []int
 }
@@ -100,6 +102,7 @@ func (g *Gate) order(o RescueOrder) {
 	if isRetry := e.hasFailed || e.flush == g.flush.ticket; !e.isUnderWay && (!isRetry || g.reached(e.at+retryAfter)) {
 		o.Flush, e.isUnderWay, e.at, e.flush = g.nameOf(g.flush.ticket), true, g.now, g.flush.ticket
 		g.mayHaveCopies = g.mayHaveCopies || o.Task == CopyLogs
+		o.Owner = g.cfg.Self
 		g.cfg.Host.Rescue(o)
 	}
 }

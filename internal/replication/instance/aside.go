@@ -34,7 +34,7 @@ func AskToPutBack(ctx context.Context, chip Chip, id int, file [32]byte) error {
 	switch {
 	case err == nil && bytes.Equal(answer, stillHeld):
 		return fmt.Errorf("instance %d has it, but the store cannot take it", id)
-	case ctx.Err() != nil, errors.Is(err, unix.EAGAIN): // it is paused, and in the end so many wait that no more can
+	case mayBePaused(ctx, err):
 		return err
 	}
 	return nil
@@ -55,4 +55,30 @@ func (n *network) servePutBack(c *conn, frame []byte) {
 		}
 		return file[:]
 	})
+}
+
+// AskToKeepSpares returns when instance id has made second copies of the files that it has read. One that is dead has read none.
+func AskToKeepSpares(ctx context.Context, chip Chip, id int) error {
+	answer, err := chip.ask(ctx, id, roleSpares)
+	switch {
+	case len(answer) > 0:
+		return fmt.Errorf("instance %d: %s", id, answer)
+	case mayBePaused(ctx, err):
+		return err
+	}
+	return nil
+}
+
+func (n *network) keepSpares(*os.File) (failure []byte) {
+	if n.cfg.KeepSpares != nil {
+		if err := n.cfg.KeepSpares(); err != nil {
+			return []byte(err.Error())
+		}
+	}
+	return nil
+}
+
+// mayBePaused is given the error of a question. In the end so many wait for a paused instance that no more can.
+func mayBePaused(ctx context.Context, err error) bool {
+	return ctx.Err() != nil || errors.Is(err, unix.EAGAIN)
 }

@@ -24,6 +24,7 @@ type claims struct {
 	made     map[int]replica.Claim // by kernel
 	// roll is a file of which each living instance has locked the byte with its number, or -1.
 	roll int
+	tenancy
 }
 
 // parts names the file of each part of a claim.
@@ -34,9 +35,11 @@ func parts(c *replica.Claim) map[string]*int64 {
 	}
 }
 
+func claimsDir(chip Chip) string { return filepath.Join(chip.State, "claims") }
+
 // newClaims withdraws those of the instance's last process.
 func newClaims(cfg Config, disk *disk) *claims {
-	c := &claims{disk, filepath.Join(cfg.Chip.State, "claims"), cfg.ID, map[int]replica.Claim{}, -1}
+	c := &claims{disk, claimsDir(cfg.Chip), cfg.ID, map[int]replica.Claim{}, -1, tenancy{chip: cfg.Chip}}
 	entries, _ := os.ReadDir(c.dir)
 	for _, e := range entries {
 		if mine, _ := filepath.Match(fmt.Sprintf("%d.k*", c.instance), e.Name()); mine {
@@ -44,6 +47,7 @@ func newClaims(cfg Config, disk *disk) *claims {
 		}
 	}
 	_ = os.Mkdir(c.dir, 0o700)
+	c.begin()
 	c.roll, _ = unix.Open(filepath.Join(c.dir, "roll"), unix.O_RDONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	_ = unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: int64(c.instance), Len: 1})
 	return c
@@ -102,9 +106,12 @@ func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
 // logsEach is how many times its MaxLog is kept free for a kernel's log, on all its seats and with the garbage of journals.
 const logsEach = 8
 
+// leastLog is the least MaxLog.
+const leastLog = 256 << 10
+
 // sizeLogs returns replica.Config's MaxLog and LogSpace. Logs get at most a quarter of what the disk has for the chip.
 func sizeLogs(chip Chip, free int64) (most, space int64) {
-	const part, least = 4, 256 << 10
+	const part = 4
 	hosts := max(1, len(chip.Hosts))
 	logs, has := logsEach*int64((chip.Kernels+hosts-1)/hosts), free
 	if most = maxLog(chip.Kernels); has/part < logs*most {
@@ -113,7 +120,7 @@ func sizeLogs(chip Chip, free int64) (most, space int64) {
 		}
 	}
 	space = min(logs*most, has/part)
-	return max(space/logs, least), space
+	return max(space/logs, leastLog), space
 }
 
 // sizeOf adds up the files of a folder whose names match.

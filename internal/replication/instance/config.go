@@ -107,6 +107,9 @@ type Config struct {
 	Relapses int `json:"relapses,omitempty"`
 	// Memory is the bytes that this host has for the whole chip, or 0 if they are not known.
 	Memory int64 `json:"memory,omitempty"`
+	// Gauge, if it is set, counts this process against that. Overflow is then where the frames of its machines go that do not fit.
+	Gauge    *Gauge    `json:"-"`
+	Overflow *Overflow `json:"-"`
 	// CoreMemory is the memory of the chip's largest core, or 0 if it is not known.
 	CoreMemory int64 `json:"core_memory,omitempty"`
 	// StartRescuer starts a process that gives conn to ServeRescues. It is for a Mode with flushes.
@@ -117,6 +120,8 @@ type Config struct {
 	Census func(caller *os.File, on OnNode) `json:"-"`
 	// PutBack, if it is set, answers AskToPutBack. It may take long. held says that it has the file, and the store could not take that.
 	PutBack func(file [32]byte) (held bool) `json:"-"`
+	// KeepSpares, if it is set, answers AskToKeepSpares. It may take long.
+	KeepSpares func() error `json:"-"`
 	// LostFile, if it is set, describes a file that a machine waits for and of which no copy is left, or returns nil.
 	LostFile func() error `json:"-"`
 }

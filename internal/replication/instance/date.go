@@ -39,7 +39,7 @@ func Date() int64 { return now() + lastAhead.Load() }
 func (n *network) readDate() (ahead, set int64, known bool) {
 	if len(n.cfg.Chip.Hosts) < 2 {
 		n.date.set(wallAhead() + int64(n.filter.skew))
-		if !n.steady.known {
+		if !n.steady.known || n.isNews(n.date.ahead-n.steady.ahead) { // a setting is saved by the latest
 			n.readSteady(time.Now().UnixNano() - uptime())
 		}
 	}

@@ -2,6 +2,7 @@ package instance
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -16,12 +17,12 @@ import (
 // sets the tail of every wait. So an instance trades memory for fewer collections, as far as its host has it.
 
 // shapeHeap is for a process that has just started. It returns the ballast, which is to be kept alive.
-func shapeHeap(chip Chip) []byte {
+func shapeHeap(cfg Config) []byte {
 	// One collection is enough, and on one thread: several spin for each other, which is dear while a whole chip is starting.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	kept := ballast(chip)
-	growInHugePages(chip, len(kept))
+	kept := ballast(cfg)
+	growInHugePages(cfg.Chip, len(kept))
 	return kept
 }
 
@@ -29,8 +30,18 @@ func shapeHeap(chip Chip) []byte {
 func neighbours(chip Chip) int { return chip.Kernels/max(1, len(chip.Hosts)) + 1 }
 
 // ballast makes the collector wait for more garbage while the heap is small, as most instances' are.
-// It is never touched, but the garbage is, so there is less of it on a chip with many instances.
-func ballast(chip Chip) []byte { return untouched(min(10<<20, (1800<<20)/chip.Kernels)) }
+// It is never touched, but the garbage is, so there is less of it on a chip with many instances, or with little memory.
+func ballast(cfg Config) []byte {
+	return untouched(int(min(10<<20, (1800<<20)/int64(cfg.Chip.Kernels), shareOfMemory(cfg)/16)))
+}
+
+// shareOfMemory is an instance's even part of what its host has.
+func shareOfMemory(cfg Config) int64 {
+	return cmp.Or(cfg.Memory, math.MaxInt64) / int64(neighbours(cfg.Chip))
+}
+
+// affordableLog bounds replica.Config's MaxLog. Under a stream a log is up to ten times that, in the heap of each seat and then as garbage.
+func affordableLog(cfg Config) int64 { return max(shareOfMemory(cfg)/128, leastLog) }
 
 // untouched takes room in the heap and leaves it as it is. make would clear all of it, and so have the host back all of it,
 // whenever its first page happened to have been used before. A Builder is the one way to allocate that never clears.

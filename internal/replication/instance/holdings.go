@@ -68,6 +68,18 @@ func (h *holdings) Fits() bool {
 	return h.sum+heldBeside(h.cfg, holdingsFile(h.cfg)) <= mostHeld(h.cfg)
 }
 
+func (h *holdings) Bursts() bool {
+	g := h.cfg.Gauge
+	return g != nil && g.all()+max(0, h.sum-g.frames.Load()) > mostHeld(h.cfg) && h.cfg.Overflow.disk() == ""
+}
+
+func (h *holdings) Spills() bool {
+	g := h.cfg.Gauge
+	return g != nil && g.frames.Load() > 0 && h.cfg.Overflow.Wanted()
+}
+
+func (h *holdings) Interval(bytes int64) int64 { return readingInterval(h.cfg, bytes) }
+
 // heldBeside is what the host's other instances hold, by the locks on a file.
 func heldBeside(cfg Config, roll string) int64 {
 	return heldBy(roll, 0, cfg.ID) + heldBy(roll, cfg.ID+1, holdingSpans)

@@ -53,11 +53,13 @@ func (c *testChip) serveHost(host int, listener net.Listener) (stop func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = instance.ServeHost(ctx, emptyRPCServer{c.onHost(host)}, listener) })
-	return func() { // the port is free when it returns
+	stop = func() { // the port is free when it returns, and nothing more is written in the host's folder
 		cancel()
 		serving.Wait()
 		listener.Close()
 	}
+	c.t.Cleanup(stop)
+	return stop
 }
 
 func TestHostIsLostAndReplaced(t *testing.T) {

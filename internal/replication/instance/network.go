@@ -355,6 +355,8 @@ func (n *network) greet(c *conn, frame []byte) {
 		n.answerAside(c, func(*os.File) []byte { return n.handler.inspect() })
 	case roleCensus:
 		n.answerAside(c, n.handler.census)
+	case roleSpares:
+		n.answerAside(c, n.keepSpares)
 	case roleFaults:
 		n.loadFaults()
 		n.handler.rearrange()

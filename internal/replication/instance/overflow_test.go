@@ -4,9 +4,44 @@ import (
 	"os"
 	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// overflowWith is that of an instance which has so many bytes of frames.
+func overflowWith(t *testing.T, cfg Config, frames int64) *Overflow {
+	cfg.Gauge = NewGauge(cfg, false)
+	t.Cleanup(cfg.Gauge.close)
+	o := NewOverflow(cfg)
+	o.Backs(frames)
+	return o
+}
+
+// overflowBeside is on a host that has just so much else, whatever other tests have left in this process's heap.
+func overflowBeside(t *testing.T, cfg Config, beside, frames int64) *Overflow {
+	o := overflowWith(t, cfg, frames)
+	o.cfg.Gauge = &Gauge{cfg: cfg}
+	o.cfg.Gauge.frames.Store(frames)
+	o.cfg.Gauge.last.Store(&reading{all: beside + frames, at: now() + int64(time.Hour), frames: frames})
+	return o
+}
+
+// Guests have five eighths. Beside them, a host of 512 MiB has been seen to need 143 after a fault with 128 cores, and two
+// checkpoints to take 52 more before that was told.
+func TestOverflowLeavesASmallHostRoomForItsGuestsAndItsProcesses(t *testing.T) {
+	const memory, guests, usual, most, untold = 512 << 20, 512 << 20 / 8 * 5, 112 << 20, 150 << 20, 64 << 20
+	cfg := Config{Chip: Chip{State: t.TempDir()}, Memory: memory}
+	if overflowBeside(t, cfg, 0, memory).disk() == "" {
+		t.Skip("there is no disk with room")
+	}
+	if overflowBeside(t, cfg, usual, guests).Wanted() {
+		t.Error("guests that keep to their share go to the disk")
+	}
+	if !overflowBeside(t, cfg, most, memory-most-untold).Wanted() {
+		t.Error("frames stay though the host's processes have no room to grow")
+	}
+}
 
 func TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory(t *testing.T) {
 	const memory = 256 << 20
@@ -24,8 +59,8 @@ func TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory(t *testing.T) {
 	if err := os.Mkdir(holdingsDir(cfg), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	o := NewOverflow(cfg)
-	if o.Wanted(memory/2, 0) || !o.Wanted(memory, 0) {
+	o := overflowWith(t, cfg, memory)
+	if overflowBeside(t, cfg, memory/4, memory/2).Wanted() || !o.Wanted() {
 		t.Fatal("it is not wanted just when the host is full")
 	}
 	file, err := o.Open()
@@ -38,32 +73,35 @@ func TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory(t *testing.T) {
 		t.Errorf("the file is on a disk of type %#x, with %d names and mode %o", st.Type, info.Nlink, info.Mode)
 	}
 	t.Setenv("TMPDIR", cfg.Chip.State)
-	if unix.Mount("none", "/var/tmp", "tmpfs", 0, "") == nil && NewOverflow(cfg).Wanted(memory, 0) {
+	if o = overflowWith(t, cfg, memory); unix.Mount("none", "/var/tmp", "tmpfs", 0, "") == nil && o.Wanted() {
 		t.Error("frames are sent away though the host has no disk")
 	}
 }
 
-// Beside its kernels, a host of 512 MiB has been seen to need 143 with 128 cores.
-func TestOverflowLeavesASmallHostRoomForItsProcesses(t *testing.T) {
-	const memory, beside, guests = 512 << 20, 150 << 20, 512 << 20 / 8 * 5
-	if most := NewOverflow(Config{Memory: memory}).most(); most+beside > memory || most <= guests {
-		t.Errorf("frames go to the disk beyond %d MiB", most>>20)
-	}
-}
-
-func TestFramesMakeWayForTheHeapsOfLivingInstances(t *testing.T) {
-	const memory = 1 << 30
-	cfg := Config{Chip: Chip{State: t.TempDir()}, Memory: memory}
-	other := openRoll(cfg, heapsFile(cfg))
-	if !NewOverflow(cfg).Wanted(memory, 0) {
-		t.Skip("there is no disk with room")
-	}
-	setHeld(other, 5, memory*2/3)
-	if !NewOverflow(cfg).Wanted(memory/3, 0) {
-		t.Error("frames stay in a memory that another instance's heap has filled")
-	}
-	other.Close()
-	if NewOverflow(cfg).Wanted(memory/3, 0) {
-		t.Error("the heap of an instance that has ended still counts")
+func TestFramesMakeWayForAllLivingProcesses(t *testing.T) {
+	const memory, kernels = 2 << 30, 15
+	for name, others := range map[string]map[int]int64{
+		"an instance":           {5: memory * 2 / 3},
+		"the host's own":        {int(HostHelper): memory * 2 / 3},
+		"small ones beside one": {1: memory / 2, 2: memory / 64, 3: memory / 64, 4: memory / 64},
+	} {
+		cfg := Config{Chip: Chip{State: t.TempDir(), Kernels: kernels}, Memory: memory}
+		if !overflowWith(t, cfg, memory).Wanted() {
+			t.Skip("there is no disk with room")
+		}
+		other := NewGauge(cfg, false)
+		for id, bytes := range others {
+			if bytes <= memory/4/(kernels+1) {
+				setHeld(other.small, id, bytes)
+			} else {
+				setHeld(other.large, id, bytes)
+			}
+		}
+		if !overflowWith(t, cfg, memory/3).Wanted() {
+			t.Errorf("%s: frames stay in a memory that is full", name)
+		}
+		if other.close(); overflowWith(t, cfg, memory/3).Wanted() {
+			t.Errorf("%s: a process that has ended still counts", name)
+		}
 	}
 }

@@ -81,7 +81,7 @@ func (s *server) drive() replica.Effort {
 		case replica.Spent:
 			r.stop()
 			s.runners = slices.Delete(s.runners, i, i+1)
-			s.heap.shrink()
+			s.cfg.Gauge.shrink()
 			return replica.Reported
 		case replica.TooLong:
 			result = replica.TooLong

@@ -2,8 +2,10 @@ package instance
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"rookery/internal/replication/replica"
+	"rookery/internal/replication/wal"
 )
 
 // Seal does for the disk of a dead instance what a clean stop would have: it syncs and marks it, so that a reboot does not age it.
@@ -30,6 +32,19 @@ func Seal(chip Chip, id int) error {
 		Layout: chip.Layout(), ID: id, Chip: chip.name(), Unborn: unborn, Mode: chip.Mode(), Boot: boot,
 		Host: nowhere{}, Disk: disk, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), MaxLog: maxLog(chip.Kernels),
 	}).Close()
+}
+
+// NameEnds is for dead instances whose disks need no seal. It does without a disk that is missing, fails or hangs.
+func NameEnds(chip Chip, ids []int) {
+	const patience = 3 * time.Second
+	onEachDisk(len(ids), patience, func(i int, alive func()) (done struct{}, err error) {
+		disk, err := openDisk(chip.Dir(ids[i]))
+		if err == nil {
+			defer disk.close()
+			wal.NameLeftEnds(watchedDisk{disk, alive}, chip.name(), wal.Policy{Mode: chip.Mode(), IsCold: true})
+		}
+		return done, err
+	})
 }
 
 // nowhere is the replica.Host of a Node that is never stepped, and that nobody hears.

@@ -41,7 +41,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	}
 	stopSamplingHeap()
 	mapProgramInHugePages()
-	defer runtime.KeepAlive(shapeHeap(cfg.Chip))
+	defer runtime.KeepAlive(shapeHeap(cfg))
 	parallel.SetThreads(leastThreads)
 	forLoops.setAll()
 	_ = slowMonitor() // without it, the host is only a little slower
@@ -54,8 +54,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	disk.made = cfg.MadeFile
 	s := &server{cfg: cfg, disk: disk, finished: make(chan func(), cfg.Chip.Kernels), stopped: make(chan struct{})}
 	s.rescuer.start = cfg.StartRescuer
-	s.heap = newHeapHolding(cfg)
-	afterEachCollection(s.heap.update)
+	afterEachCollection(cfg.Gauge.update)
 	if s.network, err = listen(cfg, s); err != nil {
 		return err
 	}
@@ -73,9 +72,11 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		SyncLogs: s.syncLogs, Rescue: s.rescue, Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
 	config.MaxLog, config.LogSpace = sizeLogs(cfg.Chip, room.Free())
+	config.MaxLog = min(config.MaxLog, affordableLog(cfg))
 	notes := openStableNotes(cfg.Chip, cfg.ID)
 	defer notes.file.Close()
-	config.Stable = notes.write
+	config.Stable, config.Outrun = notes.write, s.outrun
+	config.Spares, _ = rescueFolders{chip: cfg.Chip}.Spares() // or else they only take room
 	s.node = replica.NewNode(config)
 	if config.Unborn && !s.failed {
 		if err := cfg.Chip.noteBirth(cfg.ID); err != nil {
@@ -132,7 +133,6 @@ type server struct {
 	relief    *relief
 	rescuer   rescuer
 	syncTimes syncTimes
-	heap      *heapHolding
 	// finished has what Background is to call on the loop.
 	finished     chan func()
 	stopping     atomic.Bool

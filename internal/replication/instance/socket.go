@@ -55,6 +55,7 @@ const (
 	roleProfile  // it sends one frame, and is sent one
 	roleCensus   // it is handed to Config.Census
 	roleVerify   // it is sent the status at once, and all files are read back
+	roleSpares   // it is sent one frame once Config.KeepSpares has returned, with the text of any error
 	roleExchange // only ever the caller's own note of whom it has called
 )
 
@@ -73,7 +74,7 @@ func decodeHello(frame []byte, kernels int) (h hello, ok bool) {
 		return h, false
 	}
 	h = hello{role(frame[0]), replica.Lane(frame[1]), int(binary.LittleEndian.Uint32(frame[2:]))}
-	return h, h.role > roleUnknown && h.role <= roleVerify && h.lane < replica.Lanes && h.id < kernels
+	return h, h.role > roleUnknown && h.role < roleExchange && h.lane < replica.Lanes && h.id < kernels
 }
 
 // socketDir is the open folder of a chip's sockets. They are named through its descriptor, because

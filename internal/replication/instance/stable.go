@@ -35,10 +35,16 @@ func (c Chip) stableDir() string { return filepath.Join(c.State, "stable") }
 func (c Chip) stableFile(id int) string { return filepath.Join(c.stableDir(), strconv.Itoa(id)) }
 
 // identityOf tells a file from its copies. Those count for nothing: in a backup of a chip that ran, they may be later than the disks.
-func identityOf(path string) uint32 {
+// Nor does the file of an earlier chip in the same folder.
+func (c Chip) identityOf(path string) uint32 {
+	return coded.Checksum(0, []byte(birthOf(path)+c.name()))
+}
+
+// birthOf is the same for a file after a rename or a reboot, and differs for a copy.
+func birthOf(path string) string {
 	var st unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &st) // it has no notes then
-	return coded.Checksum(0, fmt.Append(nil, st.Ino, st.Btime))
+	return fmt.Sprint(st.Ino, st.Btime)
 }
 
 // stableNotes are those of one instance.
@@ -53,7 +59,7 @@ func openStableNotes(c Chip, id int) *stableNotes {
 	if c.Mode().Flushes() {
 		_ = os.Mkdir(c.stableDir(), 0o700) // it is mostly there
 		s.file, _ = hostfile.OpenRegular(c.stableFile(id), os.O_WRONLY|os.O_CREATE)
-		s.note.file = identityOf(c.stableFile(id))
+		s.note.file = c.identityOf(c.stableFile(id))
 	}
 	return s
 }
@@ -69,7 +75,7 @@ func (s *stableNotes) write(kernel int, p coded.Position) {
 func (c Chip) readStable() []coded.Position {
 	stable := make([]coded.Position, c.Kernels)
 	for id := range c.Size() {
-		notes, identity := hostfile.ReadUpTo(c.stableFile(id), c.Kernels*stableSlot), identityOf(c.stableFile(id))
+		notes, identity := hostfile.ReadUpTo(c.stableFile(id), c.Kernels*stableSlot), c.identityOf(c.stableFile(id))
 		for kernel := 0; kernel < c.Kernels && kernel*stableSlot < len(notes); kernel++ {
 			var note stableNote
 			if _, state := coded.ReadRecord(notes[kernel*stableSlot:], &note); state == coded.RecordWhole && note.file == identity && note.After(stable[kernel]) {

@@ -16,7 +16,7 @@ import (
 // The chip's monotonic time is the date as it would be if no clock had been set. A host keeps it as a distance from
 // its uptime, in the state folder, so that an instance which starts later has the same. A host that has none since it
 // booted takes another's. If none has one, it is the date, less how far the host last knew that to have been set. A host
-// then keeps up with the furthest of the others', so it never goes back.
+// then keeps up with the furthest of the others', and with its kernels' clocks, so it never goes back.
 
 // leastSetting is the least distance between the date and the monotonic time that is not put down to reading them.
 const leastSetting = int64(5 * time.Millisecond)
@@ -36,7 +36,7 @@ func (c Chip) steady() (ahead int64, known bool) {
 	return ahead, err == nil
 }
 
-// raiseSteady takes another host's word that the monotonic time is at least so far ahead of uptime.
+// raiseSteady takes another host's word, or a kernel's, that the monotonic time is at least so far ahead of uptime.
 func (c Chip) raiseSteady(least int64) {
 	if ahead, known := c.steady(); known && least <= ahead+dateJitter {
 		return
@@ -45,6 +45,14 @@ func (c Chip) raiseSteady(least int64) {
 	if os.Symlink(fmt.Sprint(least), draft) == nil && os.Rename(draft, c.steadyLink()) != nil {
 		os.Remove(draft) // the next reading tries again
 	}
+}
+
+// outrun is replica.Config's Outrun. The monotonic time has been begun from a slow clock, or another instance has raised it.
+func (n *network) outrun(by int64) {
+	if time.Duration(by) > ClockTolerance {
+		n.cfg.Chip.raiseSteady(n.steady.ahead + by + now() - uptime())
+	}
+	n.readSteady(n.date.ahead + now() - uptime())
 }
 
 // settingFile has how far the date has been set, in nanoseconds. Unlike the link, it outlives a boot.
@@ -56,10 +64,15 @@ func (c Chip) setting() int64 {
 	return set
 }
 
+const worthKeeping = 100 * time.Millisecond
+
+func (n *network) isNews(set int64) bool {
+	return time.Duration(set-n.keptSetting).Abs() >= worthKeeping
+}
+
 // keepSetting saves how far the date has been set, if that is news to this instance and to the host.
 func (n *network) keepSetting(set int64) {
-	const worthKeeping = 100 * time.Millisecond
-	if time.Duration(set-n.keptSetting).Abs() < worthKeeping {
+	if !n.isNews(set) {
 		return
 	}
 	n.keptSetting = set

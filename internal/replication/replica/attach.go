@@ -20,6 +20,7 @@ const (
 
 // attachment is the part of a link that only a client's has.
 type attachment struct {
+	ofUser    bool // and not the administrator's
 	token     uint64
 	epoch     uint64 // in which it was issued
 	located   bool   // this leader has heard from the client, so the route is known
@@ -135,9 +136,9 @@ func (p *post) outlivedRecovery(c *link) bool {
 }
 
 // contradicted is for a peer that has proved to know of another history. It returns why the kernel must halt, unless it is
-// enough to end an attachment.
+// enough to end an attachment. A user's word is no proof, and so halts nothing.
 func (p *post) contradicted(c *link, why string) (breach string) {
-	if !p.outlivedRecovery(c) {
+	if !p.outlivedRecovery(c) && !c.ofUser {
 		return why
 	}
 	if !c.closing {
@@ -155,7 +156,7 @@ func (s *sessions) onBatch(from int, b *channel.Batch) {
 			s.setExpiry(c, s.n.stretch(lastCall), true)
 		}
 	case c != nil && (b.Peer == c.Peer || b.Peer == 0):
-		c.located = true
+		c.located, c.ofUser = true, b.Flags&channel.FlagUser != 0
 		s.count(c, 0)
 		s.setExpiry(c, silenceStep, false)
 		if c.closing {

@@ -84,14 +84,19 @@ func (g *group) stepChunks() {
 	if forOffer = forOffer && g.fetch.wantsChunks(); !forOffer {
 		c, needed = chunks.Damaged(w.turn)
 	}
-	switch p := &w.pull; {
+	p := &w.pull
+	isPulling := p.chunk == c && p.data != nil
+	switch {
 	case w.busy || !needed || !n.reached(w.restUntil):
-	case chunks.IsUnchecked(c):
+	case !isPulling && chunks.IsUnchecked(c): // a pull could write the file under the check
+		disk, syncs := n.realDisk(), !forOffer && g.store.Syncs()
 		g.workOnChunk(func() error {
-			chunks.Check(c)
-			return nil
+			if !chunks.Check(c) || !syncs {
+				return nil
+			}
+			return errors.Join(chunks.Sync(c), disk.Sync()) // whoever has put it back need not have
 		})
-	case p.chunk != c || p.data == nil:
+	case !isPulling:
 		*p = chunkPull{chunk: c, data: make([]byte, 0, c.Size), from: (g.seat + 1) % len(g.seats), flow: p.flow, heardAt: n.now, servedAt: n.now}
 		g.restart(&p.flow, 0)
 		if forOffer {

@@ -30,6 +30,8 @@ func (g *group) lookForChunks(names []string) {
 		c := named[g.chunkWork.looked%len(named)]
 		if _, found := slices.BinarySearch(names, chunks.Name(c)); chunks.Has(c) && (!found || g.isChunkTouched(c)) {
 			chunks.Suspect(c)
+		} else if found {
+			chunks.Reconsider(c)
 		}
 	}
 	if chunks.HasChores() {

@@ -154,15 +154,16 @@ func (c *Client) transmit(instance int, b channel.Batch) {
 	c.buf = wire.Reuse(c.buf)
 }
 
-// MarkMessages returns a Client's frame with each message replaced by what mark makes of it. ok is false for any other frame.
+// MarkMessages returns the frame of a user's Client, with each message replaced by what mark makes of it. ok is false for any other frame.
 func MarkMessages(frame []byte, mark func([]byte) []byte) (marked []byte, ok bool) {
 	kind, kernel, body, ok := splitFrame(frame, math.MaxInt32)
 	var b channel.Batch
-	if !ok || kind != frameBatch || !wire.Decode(body, &b) || b.Token == 0 {
+	if !ok || kind != frameBatch || !wire.Decode(body, &b) || b.Token == 0 || b.IsOverweight() {
 		return nil, false
 	}
 	for i, message := range b.Messages {
 		b.Messages[i] = mark(message)
 	}
+	b.Flags, b.Failure = b.Flags|channel.FlagUser, ""
 	return appendFrame(nil, kind, kernel, &b), true
 }

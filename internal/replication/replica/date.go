@@ -23,6 +23,15 @@ func (n *Node) readDate() {
 	}
 }
 
+// keepUpWith is given a machine's monotonic clock, which would stand still for as long as it was ahead of the host's.
+func (n *Node) keepUpWith(monotonic int64) {
+	const usualLead = 100 * millisecond // which it gains within a window
+	if lead := monotonic - (n.now + n.date.ahead - n.date.set); lead > usualLead && !n.date.unknown && n.cfg.Outrun != nil {
+		n.cfg.Outrun(lead)
+		n.readDate()
+	}
+}
+
 // byHostClock returns what Host.Now will show at a date.
 func (n *Node) byHostClock(date int64) int64 { return date - n.date.ahead }
 

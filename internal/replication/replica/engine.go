@@ -430,6 +430,7 @@ func (e *Engine) begin(window wire.Position) {
 func (e *Engine) run(target uint64, onlyUrgent bool) bool {
 	const memory = 4 * millisecond
 	ran, timer, wasUrgent, began := e.now.ran, e.now.timer, e.now.hints.Urgent, e.cfg.Host.Now()
+	weight := weightOf(e.now.hints)
 	if onlyUrgent {
 		e.machine.RunUrgent(e.start + target)
 	} else {
@@ -449,7 +450,7 @@ func (e *Engine) run(target uint64, onlyUrgent bool) bool {
 	}
 	passedHalf := ran < e.length/2 && e.now.ran >= e.length/2
 	news := e.untold || len(e.outputs) > 0 || e.now.idle || e.now.timer != timer || wasUrgent && !e.now.hints.Urgent
-	return news && !e.gathers() || passedHalf
+	return news && !e.gathers() || passedHalf || weightOf(e.now.hints) > weight
 }
 
 // gathers reports that the leader would only keep what has been made until there is more (leader.gathers), and so need not hear of it yet.

@@ -15,7 +15,7 @@ func newGate(n *Node) *commit.Gate {
 		Mode: n.cfg.Mode, Self: n.cfg.ID, Kernels: n.cfg.Layout.Kernels, Instances: n.cfg.Layout.Instances(), Seats: n.cfg.Layout.Seats, Host: gateHost{n},
 	}
 	if cfg.Mode.Flushes() {
-		cfg.Process = n.cfg.Rand.Uint64()
+		cfg.Process, cfg.HasCopies = n.cfg.Rand.Uint64(), slices.ContainsFunc(n.cfg.Spares, isSpareOf(n.cfg.ID))
 	}
 	return commit.NewGate(cfg)
 }

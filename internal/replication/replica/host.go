@@ -61,6 +61,8 @@ type Config struct {
 	// Date, if set, says how far the date is ahead of Host.Now, unless that is not known yet: see date.go.
 	// set is how much of that comes of setting clocks.
 	Date func() (ahead, set int64, known bool)
+	// Outrun, if set, is told how far a machine's monotonic clock is ahead of the host's, which is the date less its setting.
+	Outrun func(by int64)
 	// Touched, if set, reports whether another program seems to have changed the first size bytes of a file since this was last asked: see scrub.go.
 	Touched func(name string, size int64) bool
 	// ChunkScrub, if it is not 0, is how many bytes of chunks a scrub reads back in turn: see chunkscrub.go.
@@ -79,6 +81,8 @@ type Config struct {
 	SyncLogs func(work func() error, done func(error))
 	// Rescue is for a Mode with flushes. It has a Rescuer do an order, and then calls done as Host.Background does.
 	Rescue func(o commit.RescueOrder, done func(*commit.RescueReport))
+	// Spares is what RescueFolders.Spares gave as the process began.
+	Spares []string
 	// Stable, if set, is told of each entry that a flush has covered, and keeps that apart from the disks: see Rollback.CheckStable.
 	Stable func(kernel int, p wire.Position)
 	// Observer, if set, is told all that kernels do here.

@@ -432,7 +432,7 @@ func (l *leader) ready() bool {
 
 func (l *leader) wantsWindow() bool {
 	return len(l.inbox.ready) > 0 && l.takesMail() || l.windows.unproven || l.post.hasClaims() || l.saveDue() || l.saver.room.hasNews() ||
-		l.saver.overrun() || l.unlogged.awaited || l.windows.due(&l.progress, l.held())
+		l.saver.overrun() || l.unlogged.awaited || l.cramped && l.windows.length > 0 || l.windows.due(&l.progress, l.held())
 }
 
 // takesMail reports whether the next window may have any. A checkpoint that waits for it has the channels as they were (addOutputs).
@@ -441,15 +441,16 @@ func (l *leader) takesMail() bool { return l.saver.takesMail() && !l.unlogged.ch
 func (l *leader) saveDue() bool { return l.saver.due(&l.progress, l.tracker.copying) }
 
 // held reports whether the kernel's threads are to stand still. Its messages are applied all the same.
-func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.frozen }
+func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.frozen || l.cramped }
 
 func (l *leader) propose() {
 	g, n := l.g, l.n
 	w := &l.draft
 	*w = Window{stamps: w.stamps[:0], Term: l.term, Index: g.store.Log.LastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
+	n.keepUpWith(l.progress.hints.Monotonic)
 	w.Now, w.Set = l.calendar.next(n)
 	w.stable = l.post.stable.Index
-	withMail := !l.windows.inherited && l.takesMail()
+	withMail := !l.windows.inherited && l.takesMail() && !l.post.isDisputed()
 	if withMail {
 		w.inputs = l.inbox.take()
 		w.stamps = l.post.appendStamps(w.stamps, w.inputs)

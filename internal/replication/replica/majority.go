@@ -46,6 +46,8 @@ type majority struct {
 	lateSince, graceEnds int64
 	// testAt is a timer that tests whether the host is as overloaded as it seems, or zero.
 	testAt int64
+	// lastAnswered is when the latest question was asked that any witness has answered.
+	lastAnswered int64
 
 	witnesses witnesses
 
@@ -162,7 +164,10 @@ func (m *majority) receive(from int, kind frameKind, r *roll) {
 	case frameAsk:
 		m.onAsk(asker{from, r.echo, n.now})
 	case frameVouch:
-		n.lag.observe(n.now, n.now-r.echo)
+		if r.echo >= m.lastAnswered { // or else it tells only of that witness, which may have been paused
+			m.lastAnswered = r.echo
+			n.lag.observe(n.now, n.now-r.echo)
+		}
 		m.answered(r.stamp)
 		m.excuse(r.stamp)
 		m.witnesses.answered(from)

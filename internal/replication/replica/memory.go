@@ -10,6 +10,7 @@ import (
 // A host keeps no room for the kernels that it may stand in for, and one that has too little loses others to Linux. So each window says how
 // much memory its machine holds, and a backup loads a machine only if the most that the replay will come to fits its host. One that
 // has been elected all the same leads with no machine. It lets seats rejoin, and offers the kernel to the others, until one has room.
+// So does a stand-in whose machine grows on a host that can put it nowhere, and its threads stand still meanwhile.
 //
 // The kernel's own instance never waits, so that there is an end to this: when it is back, or has been given another host. What
 // does not fit then is for the machine to put on the disk.
@@ -20,6 +21,12 @@ type Memory interface {
 	Hold(kernel int, bytes int64)
 	// Fits reports whether the host has room for all that its living instances hold.
 	Fits() bool
+	// Bursts reports that the host's processes have too much with all that, and that no disk can take any of it.
+	Bursts() bool
+	// Spills reports that they have too much, and that a machine of this instance would put some on a disk if it were trimmed.
+	// A machine that holds so many bytes asks once in each Interval.
+	Spills() bool
+	Interval(bytes int64) int64
 }
 
 const (
@@ -69,7 +76,7 @@ func (g *group) findRoom() bool {
 	if !n.reached(g.crampedUntil) {
 		return false
 	}
-	if g.hold(heaviest(g.store.Log)); g.seat == 0 || g.weight == 0 || n.cfg.Memory.Fits() {
+	if g.hold(heaviest(g.store.Log)); g.seat == 0 || g.weight == 0 || n.cfg.Memory.Fits() && !n.cfg.Memory.Bursts() {
 		return true
 	}
 	g.hold(0)
@@ -95,19 +102,40 @@ func (l *leader) weigh() {
 	if uncut {
 		weight += uint64(v.entered * (v.room.seats + 1) / memoryUnit)
 	}
-	if weight > g.weight || weight < g.weight && l.windows.begun(&l.progress) {
+	grown := weight > g.weight
+	if grown || weight < g.weight && l.windows.begun(&l.progress) {
 		g.hold(weight)
 		v.overweight = uncut && !memory.Fits()
+	}
+	if memory != nil && g.seat != 0 && g.lead == l && (grown || l.cramped) && memory.Bursts() {
+		l.standStill()
+	} else {
+		l.cramped = false
+	}
+}
+
+// standStill holds up a stand-in's threads. A successor would run the last window in full, so the kernel is offered only once that is empty.
+func (l *leader) standStill() {
+	switch l.noteCramped(); {
+	case !l.windows.begun(&l.progress):
+	case l.windows.length > 0:
+		l.engine.cut(0)
+	default:
+		l.passOn()
+	}
+}
+
+func (l *leader) noteCramped() {
+	if g := l.g; !l.cramped {
+		l.cramped = true
+		g.logf("this host has no room for its %d MiB, so it waits for one that has, or for its own instance", max(g.weight, heaviest(g.store.Log))*memoryUnit>>20)
 	}
 }
 
 // passOn asks one backup after another to lead instead. Those that have no room either take no notice.
 func (l *leader) passOn() {
-	g, t := l.g, &l.tracker
-	if !l.cramped {
-		l.cramped = true
-		g.logf("this host has no room for its %d MiB, so it waits for one that has, or for its own instance", heaviest(g.store.Log)*memoryUnit>>20)
-	}
+	t := &l.tracker
+	l.noteCramped()
 	if !t.offerDue(crampedRetry) {
 		return
 	}

@@ -139,23 +139,25 @@ func (m *mover) remove(host int) {
 	}
 }
 
-// add gives a host some seats that must move, and then its share. If there are any such, the others have no room, and get nothing.
-func (m *mover) add(host int, seats []Seat) {
-	m.setMember(host, true)
-	for _, s := range seats {
-		if s.Place == 0 {
-			m.moveOwn(s.Kernel, host)
-		} else {
-			m.moveBackup(s.Kernel, s.Place, host)
+// add gives hosts some seats that must move, and then their shares. If there are any such, the others have no room, and get nothing.
+func (m *mover) add(intakes []intake) {
+	for _, in := range intakes {
+		m.setMember(in.host, true)
+		takerOf := m.takersOf(in)
+		for _, s := range in.seats {
+			if s.Place == 0 {
+				m.moveOwn(s.Kernel, takerOf[s.Kernel])
+			} else {
+				m.moveBackup(s.Kernel, s.Place, in.host)
+			}
+		}
+		if len(in.seats) > 0 {
+			m.takers = append(m.takers, in.host)
 		}
 	}
-	if len(seats) > 0 && m.Keepers() == 0 {
-		return // those were instances, each with a seat of every kernel
+	if m.takers == nil || m.Keepers() > 0 { // or else those were instances, each with a seat of every kernel
+		m.level()
 	}
-	if len(seats) > 0 {
-		m.takers = []int{host}
-	}
-	m.level()
 }
 
 // stride is a prime. The kernels are gone through in such steps, so that a host gets its share of every type of core.

@@ -20,12 +20,14 @@ const LeastHosts = usualSeats
 type Change struct {
 	Kind ChangeKind `json:"kind"`
 	Host int        `json:"host"`
-	// Second is for PlanNarrow: another host that is to go, or Host again.
+	// Second is for PlanNarrow: another host that is to go, or Host again. For PlanAdd it is one that could come too: see intakes.
 	Second int `json:"second,omitempty"`
 	// Weights is for PlanAdd and PlanLevel. If there are none, they stay as they are.
 	Weights Weights `json:"weights,omitempty"`
 	// Stranded is for PlanAdd: see Census.Stranded.
 	Stranded SeatList `json:"stranded,omitempty"`
+	// Fits is for Lose and PlanAdd. It says that some host was measured to have the room that Census.Needs asks of it.
+	Fits bool `json:"fits,omitempty"`
 	// Memos is for Finish: see Census.Finish.
 	Memos Memos `json:"memos,omitempty"`
 }
@@ -164,7 +166,7 @@ func (l Layout) Allows(c Change) bool {
 	case Finish, Cancel:
 		return l.Planning()
 	case PlanAdd:
-		return !l.Planning() && members >= LeastHosts && members < l.Kernels && c.Host >= 0 && !l.IsMember(c.Host) && l.mayMoveToOne(c.Stranded.seats())
+		return !l.Planning() && members >= LeastHosts && l.mayTakeIn(c.intakes())
 	case PlanLevel:
 		reweighs := c.Weights != "" && c.Weights != l.Weights() && l.Keepers() > 0
 		return !l.Planning() && (reweighs || l.isBadlyPlaced() && newMover(l.successor(), tenure{since: -1}).level())
@@ -185,7 +187,7 @@ func (l Layout) Apply(c Change) Layout {
 	case Lose:
 		newMover(next, tenure{since: next.Version()}).remove(c.Host)
 	case PlanAdd:
-		next.plan(c).add(c.Host, c.Stranded.seats())
+		next.plan(c).add(c.intakes())
 	case PlanRemove:
 		next.plan(c).remove(c.Host)
 	case PlanLevel:

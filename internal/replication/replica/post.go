@@ -86,6 +86,8 @@ type claim struct {
 	sent, taken uint64
 }
 
+func (k claim) stands() bool { return k.sent > k.link.Sent || k.taken > k.link.Taken }
+
 // elsewhere tells a kernel that its batch reached an instance that does not lead the receiver.
 type elsewhere struct{ sender int }
 
@@ -252,6 +254,12 @@ func (p *post) oweAck(c *link) {
 
 func (p *post) hasClaims() bool { return len(p.claims)+len(p.strays) > 0 }
 
+// isDisputed reports whether some mail may be of another history, such as an answer to what was never asked. No machine is given that.
+func (p *post) isDisputed() bool {
+	return slices.ContainsFunc(p.claims, func(k claim) bool { return k.stands() && !p.outlivedRecovery(k.link) }) ||
+		slices.ContainsFunc(p.dirty, func(c *link) bool { return c.Forked() && !p.outlivedRecovery(c) })
+}
+
 func (p *post) stakeClaims() {
 	p.staked, p.claims, p.stakedStrays, p.strays = p.claims, nil, p.strays, nil
 }
@@ -262,7 +270,7 @@ func (p *post) testClaims() (breach string) {
 		if failpoint.On(failpoint.IgnoreContradictions) {
 			break
 		}
-		if c := k.link; breach == "" && (k.sent > c.Sent || k.taken > c.Taken) && p.byPeer[c.Peer] == c {
+		if c := k.link; breach == "" && k.stands() && p.byPeer[c.Peer] == c {
 			breach = p.contradicted(c, fmt.Sprintf("history is lost, which takes more than one old disk: peer %d has committed %d messages of this "+
 				"kernel's and was told that %d of its own were, but the log accounts for %d and %d", c.Peer, k.sent, k.taken, c.Sent, c.Taken))
 		}

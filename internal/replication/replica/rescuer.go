@@ -38,7 +38,7 @@ type RescueFolders interface {
 func (r *Rescuer) Do(o commit.RescueOrder) *commit.RescueReport {
 	report := &commit.RescueReport{RescueOrder: o}
 	// Each spare folder has one writer, and one seat of any kernel. So a copy gives way only to a later one of the same log.
-	owner := fmt.Sprintf("%016x.", o.Flush.Process)
+	owner := fmt.Sprintf("%d-%016x.", o.Owner, o.Flush.Process)
 	var err error
 	switch o.Task {
 	case commit.SyncFiles:
@@ -48,7 +48,7 @@ func (r *Rescuer) Do(o commit.RescueOrder) *commit.RescueReport {
 	case commit.CopyLogs:
 		report.Logs, err = r.copyLogs(o.Instance, o.Kernels, fmt.Sprint(owner, o.Instance, "."))
 	case commit.DropCopies:
-		err = r.dropCopies(owner)
+		err = r.dropCopies(o.Owner)
 	}
 	if err != nil {
 		report.Failure = err.Error()
@@ -182,10 +182,14 @@ func isSure(memo Memo, kernel, seat int, s *wal.Store) bool {
 	return found && !s.Rebooted && bearsOut(s, &mark) && memoOf(mark.Holders[seat]) == memo.Name
 }
 
-func (r *Rescuer) dropCopies(owner string) error {
+func isSpareOf(owner int) func(name string) bool {
+	return func(name string) bool { return strings.HasPrefix(name, fmt.Sprint(owner, "-")) }
+}
+
+func (r *Rescuer) dropCopies(owner int) error {
 	names, err := r.Folders.Spares()
 	for _, name := range names {
-		if strings.HasPrefix(name, owner) {
+		if isSpareOf(owner)(name) {
 			err = errors.Join(err, r.Folders.RemoveSpare(name))
 		}
 	}

@@ -163,15 +163,30 @@ type Seating struct {
 	// Behind lists those whose seats have yet to catch up, and LacksRoom says that one of them finds no room for that.
 	Behind    []int `json:"behind,omitempty"`
 	LacksRoom bool  `json:"lacks_room,omitempty"`
+	// Cramped says that its seats which are not Sound would not fit. Unlike LacksRoom, it lasts while they have no leaders.
+	Cramped bool `json:"cramped,omitempty"`
 	// Stayers has, by host, the name under which the other seats of those are held, or none if they differ.
 	Stayers map[int]MemoName `json:"stayers,omitempty"`
+	// Sizes has, for each kernel that it leads, the bytes that a new seat would copy.
+	Sizes map[int]int64 `json:"sizes,omitempty"`
+	// Held has the bytes of each Sound seat, on a chip with no keepers. Unlike Sizes, it lasts while they have no leaders.
+	Held map[int]int64 `json:"held,omitempty"`
 }
 
 func (n *Node) seating() Seating {
-	s := Seating{Version: n.cfg.Layout.Version()}
+	s := Seating{Version: n.cfg.Layout.Version(), Sizes: map[int]int64{}, Held: map[int]int64{}}
+	var wanted int64
 	for _, g := range n.groups {
+		if g.lead != nil {
+			s.Sizes[g.kernel] = g.lead.seatSize()
+		}
 		if g.store.Doubt == "" && !g.store.HasRotted() && g.chunkTrouble() == "" && !n.journal.Spoilt() {
 			s.Sound = append(s.Sound, g.kernel)
+			if log := g.store.Log; n.cfg.Layout.Keepers() == 0 {
+				s.Held[g.kernel] = log.Size + log.Base.Size + log.Base.ChunkBytes
+			}
+		} else {
+			wanted += g.wants
 		}
 		if g.isBehind() || len(n.touched) > 0 {
 			s.Behind, s.LacksRoom = append(s.Behind, g.kernel), s.LacksRoom || g.lacksRoom()
@@ -185,6 +200,7 @@ func (n *Node) seating() Seating {
 			}
 		}
 	}
+	s.Cramped = wanted > 0 && wanted > n.cfg.Room.Free()
 	return s
 }
 
@@ -239,25 +255,27 @@ func (c Census) Permits(l Layout, change Change) bool {
 	}
 	stranded := change.Stranded.seats()
 	for kernel := range l.Kernels {
-		seats, bad, lost, up, covered := l.Seats(kernel), 0, 0, 0, false
+		seats, bad, lost, up, covered, cramped := l.Seats(kernel), 0, 0, 0, false, false
 		for _, id := range seats {
 			s := tells(id)
 			covered = covered || slices.Contains(s.Seating.Covered, kernel)
-			isStranded := slices.ContainsFunc(stranded, func(moves Seat) bool {
-				return l.bySeat(moves.Kernel)[moves.Place] == id && (moves.Kernel == kernel || l.Keepers() == 0)
-			})
+			isStranded := l.isAmong(stranded, kernel, id)
 			if s.State == Up || change.drains(l.HostOf(id)) || isStranded || stranded != nil && s.isUpFor(kernel) { // it may be leaving because it has failed
 				up++
 			}
 			if change.Kind == Lose && l.HostOf(id) == change.Host {
 				lost++
 			} else if !slices.Contains(s.Seating.Sound, kernel) {
-				bad++
+				bad, cramped = bad+1, cramped || s.Seating.Cramped
 			}
 		}
 		switch change.Kind {
 		case Lose: // otherwise the group's one hope is that the host comes back
-			if lost > 0 && lost+bad > len(seats)/2 && !failpoint.On(failpoint.RemoveAnyHost) {
+			most := len(seats) / 2
+			if cramped && !change.Fits { // half of the seats can recover, but make no quorum until one more has a copy
+				most = (len(seats) - 1) / 2
+			}
+			if lost > 0 && lost+bad > most && !failpoint.On(failpoint.RemoveAnyHost) {
 				return false
 			}
 		case PlanAdd, PlanRemove, PlanLevel, PlanWiden, PlanNarrow:

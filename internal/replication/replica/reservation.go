@@ -17,6 +17,8 @@ type budget struct {
 	hopelessSince int64
 	// excused says that at the last refusal it might have fitted, but for what others had written of their chains.
 	excused bool
+	// wronged says that it would have, but for what other programs have taken of the disk.
+	wronged bool
 	// The machine was last told to shrink at overrunAt, when it had overrunSize. At the last refusal it had refusedSize.
 	overrunAt, overrunSize, refusedSize int64
 	// overweight says that the host has no memory for a log which no checkpoint can cut.
@@ -42,7 +44,7 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 	v.owed, v.awaited = t.owedHere()
 	v.copiedUntil = t.copiedHereUntil()
 	if v.lacks > 0 && v.n.reached(v.refusedAt+roomWatch) {
-		v.lacks, v.hopelessSince = 0, 0 // it is no longer due
+		v.lacks, v.hopelessSince, v.wronged = 0, 0, false // it is no longer due
 	}
 	const times = 4 // garbage that is not watched takes at most a quarter of what is left unclaimed
 	v.room.update(v.claim(p), !v.room.slight(times*v.room.seats*v.garbage(p)))
@@ -156,9 +158,14 @@ func (v *saver) reservation(p *progress, whole bool) reservation {
 		o.bytes = p.unsaved + v.queued
 		o.growth = o.bytes
 	}
-	o.pays, o.wanted = o.growth <= v.entered/2+p.chunks.Freed, v.wanted
+	o.pays, o.wanted = o.growth <= v.entered/2+p.chunks.Freed || v.wouldPay(o.growth), v.wanted
 	o.lastResort = v.overrunAt > v.orderedAt && v.n.now > v.overrunAt+roomWatch/2
 	return o
+}
+
+// wouldPay reports that a checkpoint would soon pay, if the log were not held back for want of it. To wait would only leave it less room.
+func (v *saver) wouldPay(growth int64) bool {
+	return v.room.cramps(v.entered) && growth <= max(v.entered, mostLogs*v.n.cfg.MaxLog)
 }
 
 // choose returns the kind of checkpoint that is best, unless only the other fits beside these claims.
@@ -198,7 +205,7 @@ func (v *saver) reserve(p *progress) {
 	}
 	v.lacks = 0
 	if v.room.read(v.claim(p)); v.next && v.room.admits(v.reserved, v.beside()) {
-		v.hopelessSince = 0
+		v.hopelessSince, v.wronged = 0, false
 		return
 	}
 	v.next = false
@@ -221,6 +228,11 @@ func (v *saver) refuse(p *progress, o reservation) {
 	} else if v.hopelessSince == 0 && !v.excused {
 		v.hopelessSince = v.n.now
 	}
+	// A log may become long before the next refusal, so whatever is hopeless must know who is to blame.
+	if v.wronged = false; !v.excused && (v.room.isLong(v.entered) || v.isHopeless()) {
+		others.Writing -= v.room.usurped()
+		_, v.wronged = v.choose(p, others)
+	}
 }
 
 // isHopeless reports that no checkpoint fits, though the others have had time to drop their garbage.
@@ -239,13 +251,18 @@ func (v *saver) overrun() bool {
 	return here || v.room.famine.cramped && v.n.now > again
 }
 
+// awaitsRoom reports that the machine would have been told to shrink, if the disk were its own.
+func (v *saver) awaitsRoom() bool {
+	return v.wronged && v.isHopeless() && (v.room.cramps(v.entered) || v.overweight)
+}
+
 // tell adds what the machine should know of the disk to a window's inputs.
 func (v *saver) tell(inputs []input, p *progress) []input {
 	overrun := v.overrun()
 	if overrun {
 		v.overrunAt, v.overrunSize = v.n.now, v.refusedSize
 	}
-	return v.room.tell(inputs, overrun, v.next, p.hints.InChunks > 0)
+	return v.room.tell(inputs, overrun && !v.wronged, v.next, p.hints.InChunks > 0)
 }
 
 // brake follows a window that has so many bytes of mail. It slows a log that is about to fill the disk, but stops it only at the last, since
@@ -265,7 +282,7 @@ func (v *saver) takesMail() bool {
 	if v.lentSince != 0 && v.n.now < v.lentSince+roomWatch && !v.n.reached(v.room.readAt+roomFresh) {
 		return false
 	}
-	if v.overweight && v.reprieved {
+	if v.overweight && (v.reprieved || v.wronged) {
 		return false // nothing else keeps the log within the host's memory meanwhile
 	}
 	return !v.room.cramps(v.entered) || v.n.reached(v.restUntil) && !v.room.exhausted()

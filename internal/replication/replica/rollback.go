@@ -183,11 +183,11 @@ func (r *Rollback) refuse(refusal *commit.Refusal) error {
 		refusal.Short, r.layout.Seats(refusal.Short), refusal, refusalAdvice)
 }
 
-// CheckStable is given, by kernel, the last that Config.Stable was told. The logs say that too, but not if they are old copies. Orphans are the
-// only other trace of those, and the plan would remove it. With no orphans the disks agree, as those of a chip that is put back whole do.
+// CheckStable is given, by kernel, the last that Config.Stable was told. The logs say that too, but not if they are old copies, or cut short.
+// Orphans are the only other trace of those, and the plan would remove it.
 func (r *Rollback) CheckStable(stable []wire.Position) error {
 	for kernel, p := range r.kernels {
-		if stable[kernel].After(p.End) && r.Orphans() > 0 {
+		if stable[kernel].After(p.End) {
 			return r.refuse(&commit.Refusal{Kernel: kernel, End: p.End, Stable: stable[kernel], Short: p.Short})
 		}
 	}

@@ -17,13 +17,16 @@ import (
 //
 // A checkpoint that would not fit is put off, whatever has made it large. That costs a longer replay, and no work, until
 // the log is about to fill the disk instead. Then the machine's mail is held back, and if waiting cannot help the machine is told to get smaller,
-// unless another host has the room (refuge.go).
+// unless another host has the room (refuge.go). Nor is it told if the room has gone to another program: that is a fault, which kills no guest.
 
 // Room is the free space of a host's disk, and the claims on it.
 type Room interface {
 	Free() int64
 	// Claim replaces what this instance has claimed for a kernel, and returns the host's other claims, joined.
 	Claim(kernel int, c Claim) (others Claim)
+	// Usurped is how much other programs have taken of the most room that the chip has had, if so much is free. That is the
+	// figure by which room was refused: they may have given it back since.
+	Usurped(free int64) int64
 	// Lacked reports whether a write failed for want of room.
 	Lacked(err error) bool
 }
@@ -237,6 +240,14 @@ func (r *room) reserve(bytes, since int64) bool {
 
 // RetryAt is when to ask again for what has been refused. Those who were refused together must not come back together.
 func (r *room) retryAt() int64 { return r.n.now + roomFresh/2 + r.n.cfg.Rand.Int64N(roomFresh) }
+
+// usurped leaves out an amount that is too small to be called a fault.
+func (r *room) usurped() int64 {
+	if bytes := r.host.Usurped(r.free); bytes > r.n.cfg.MaxLog*mostLogs {
+		return bytes
+	}
+	return 0
+}
 
 func (r *room) lacked(err error) bool { return err != nil && r.host != nil && r.host.Lacked(err) }
 

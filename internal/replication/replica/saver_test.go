@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/machine"
 	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
@@ -59,6 +60,9 @@ type smallHost struct{ memory, held int64 }
 
 func (h *smallHost) Hold(_ int, bytes int64) { h.held = bytes }
 func (h *smallHost) Fits() bool              { return h.held <= h.memory }
+func (h *smallHost) Bursts() bool            { return false }
+func (h *smallHost) Spills() bool            { return false }
+func (h *smallHost) Interval(int64) int64    { return second }
 
 // The same heap, on a disk that has long had no room for its checkpoint, but has for a log that would not fit in memory.
 func TestALogThatCannotBeCutIsBoundedByMemory(t *testing.T) {
@@ -80,7 +84,33 @@ type freeRoom int64
 
 func (r freeRoom) Free() int64          { return int64(r) }
 func (freeRoom) Claim(int, Claim) Claim { return Claim{} }
+func (freeRoom) Usurped(int64) int64    { return 0 }
 func (freeRoom) Lacked(error) bool      { return false }
+
+// usurpedRoom would have a GiB more, but for another program.
+type usurpedRoom struct{ freeRoom }
+
+func (usurpedRoom) Usurped(int64) int64 { return 1 << 30 }
+
+func TestOthersAreBlamedThoughTheLogGetsLongBetweenTwoRefusals(t *testing.T) {
+	const mib = 1 << 20
+	for disk, blamed := range map[Room]bool{freeRoom(50 * mib): false, usurpedRoom{50 * mib}: true} {
+		n := &Node{cfg: Config{Layout: Layout{Kernels: 3}, MaxLog: 4 * mib, LogSpace: 96 * mib, Room: disk, Rand: rand.New(rand.NewPCG(0, 0))}}
+		v := saver{n: n, store: &wal.Store{Log: wal.EmptyLog(snapshot.Checkpoint{})}}
+		v.budget = budget{room: newRoom(&group{n: n, seats: []int{0, 1, 2}}), entered: 7 * mib}
+		p := &progress{unsaved: 25 * mib}
+		for _, n.now = range []int64{second, 2*second + roomGrace} {
+			if v.room.read(v.claim(p)); v.fits(p) {
+				t.Fatal("the checkpoint fits")
+			}
+		}
+		v.entered = 9 * mib
+		v.tell(nil, p)
+		if kills := v.room.told == machine.DiskIsOverrun; kills == blamed || v.awaitsRoom() != blamed {
+			t.Errorf("others are to blame: %t; the machine must shrink: %t; it waits: %t", blamed, kills, v.awaitsRoom())
+		}
+	}
+}
 
 // A heap beside as many files, or one that grows more slowly than its log, may take no more than any other.
 func TestNoCheckpointGrowsIntoTheRoomOfABackup(t *testing.T) {
@@ -100,5 +130,18 @@ func TestNoCheckpointGrowsIntoTheRoomOfABackup(t *testing.T) {
 		if v.room.read(v.claim(p)); v.fits(p) != c.fits {
 			t.Errorf("%+v is misjudged", c)
 		}
+	}
+}
+
+// These are the figures of a kernel that crawled, on a disk of 100 MiB which attributes had filled.
+func TestALogThatIsHeldBackNeedNotPayForItsCheckpoint(t *testing.T) {
+	const mib, chain, unsaved, entered = 1 << 20, 11_593_101, 5_942_892, 7_877_982
+	n := &Node{cfg: Config{Layout: Layout{Kernels: 3}, MaxLog: 25 * mib / 24, LogSpace: 25 * mib}}
+	v := saver{n: n, store: &wal.Store{Log: wal.EmptyLog(snapshot.Checkpoint{Size: chain})}, live: chain}
+	v.entered, v.room = entered, room{n: n, host: freeRoom(0), seats: 3, free: 46_301_184, need: Claim{Spare: chain, Logs: 3 * entered}}
+	p := &progress{unsaved: unsaved}
+	p.hints.Size, p.hints.Files = 25_566_298, 12_645_120
+	if _, fits := v.choose(p, Claim{}); !fits || !v.room.cramps(entered) {
+		t.Errorf("the log is held back: %t; the checkpoint fits: %t", v.room.cramps(entered), fits)
 	}
 }

@@ -7,7 +7,7 @@ import "rookery/internal/replication/wire"
 
 // starvation is a backup's word that the chain on offer would not fit even if nobody else were copying one.
 type starvation struct {
-	cramped bool // its log is about to fill the disk
+	cramped bool // its log is about to fill the disk, and no other program is to blame
 }
 
 func (s *starvation) Code(c *wire.Coder) { c.Bool(&s.cramped) }
@@ -18,12 +18,14 @@ type hunger struct {
 	since, heardAt int64
 }
 
-// starves follows a refusal of room. What others have written of their new chains is missing from the free space only until they drop the old.
-func (r *room) starves() bool { return r.need.Wanted > r.free+r.others.Writing-r.leastFree() }
+// starves follows a refusal of room, and supposes so much more. What others have written of their new chains is missing from the free space only until they drop the old.
+func (r *room) starves(more int64) bool {
+	return r.need.Wanted > r.free+more+r.others.Writing-r.leastFree()
+}
 
 func (g *group) tellOfStarvation() {
-	if f := &g.fetch; f.room.starves() {
-		g.send(seatOf(f.offer.from), frameStarved, &starvation{g.overfull()})
+	if f := &g.fetch; f.room.starves(0) {
+		g.send(seatOf(f.offer.from), frameStarved, &starvation{g.overfull() && f.room.starves(f.room.usurped())})
 	}
 }
 

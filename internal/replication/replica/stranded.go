@@ -27,6 +27,30 @@ func (list SeatList) seats() (seats []Seat) {
 	return seats
 }
 
+// An intake is a host that a plan adds, and the stranded seats that it takes.
+type intake struct {
+	host  int
+	seats []Seat
+	fits  bool
+}
+
+// intakes has the Second host too if some kernel is two seats short. Those must move together, since a plan ends only when all that stay have caught up.
+func (c Change) intakes() []intake {
+	both, taken := []intake{{host: c.Host, fits: c.Fits}, {host: c.Second}}, map[int]int{}
+	for _, s := range c.Stranded.seats() {
+		in := &both[taken[s.Kernel]]
+		in.seats, taken[s.Kernel] = append(in.seats, s), 1
+	}
+	return both[:1+min(1, len(both[1].seats))]
+}
+
+// mayTakeIn keeps the seats that move a minority of each group.
+func (l Layout) mayTakeIn(intakes []intake) bool {
+	isUnfit := func(in intake) bool { return in.host < 0 || l.IsMember(in.host) || !l.mayMoveToOne(in.seats) }
+	return len(l.Members())+len(intakes) <= l.Kernels && !slices.ContainsFunc(intakes, isUnfit) &&
+		(len(intakes) == 1 || l.isWide() && intakes[0].host != intakes[1].host)
+}
+
 // mayMoveToOne reports whether one new host can take some seats.
 func (l Layout) mayMoveToOne(seats []Seat) bool {
 	kernels := map[int]bool{}

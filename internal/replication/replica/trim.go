@@ -19,6 +19,8 @@ type trimmer struct {
 	workedAtShed int64 // and at the last ShedAll
 	// While there is muchSpare, the present spareTime ends at judgeAt, and began with progress.spent at spent.
 	judgeAt, spent int64
+	// askedAt is when the host was last asked whether it is full.
+	askedAt int64
 }
 
 func (t *trimmer) shedDue(n *Node, p *progress, lastWindow int64) bool {
@@ -41,5 +43,17 @@ func (t *trimmer) due(n *Node, p *progress, lastWindow int64) bool {
 	if due && p.idle {
 		t.worked = p.worked
 	}
-	return due
+	return due || t.hostIsFull(n, p, lastWindow)
+}
+
+// hostIsFull asks now and then for a machine that is at rest, while other processes grow. One that runs asks by itself.
+func (t *trimmer) hostIsFull(n *Node, p *progress, lastWindow int64) bool {
+	memory, size := n.cfg.Memory, p.hints.Size+p.hints.Spare
+	if memory == nil || size < memoryUnit || !n.reached(t.askedAt+memory.Interval(size)) {
+		return false
+	}
+	rested := lastWindow <= t.askedAt
+	t.askedAt = n.now
+	n.reached(t.askedAt + memory.Interval(size)) // so that the Node steps then
+	return rested && memory.Spills()
 }

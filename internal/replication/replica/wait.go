@@ -12,8 +12,10 @@ type Wait struct {
 	// Date says that the date is not known, and Majority that no majority has lately been heard from.
 	Date     bool `json:"date,omitempty"`
 	Majority bool `json:"majority,omitempty"`
-	// Memory says that the host of its stand-in has no room to load it.
+	// Memory says that the host of its stand-in has no room for it.
 	Memory bool `json:"memory,omitempty"`
+	// Disk says that its mail is held back for want of room which other programs have taken.
+	Disk bool `json:"disk,omitempty"`
 	// Pool says that some of its guests wait for memory that a fault has taken from its pool. Its other work goes on.
 	Pool bool `json:"pool,omitempty"`
 	// Queued are the jobs that it keeps waiting.
@@ -28,9 +30,10 @@ func (l *leader) commitOverdue() bool { return l.windows.flyingFor() > overdue }
 
 func (l *leader) wait() (w Wait) {
 	w.Memory, w.Pool, w.Queued = l.cramped, l.progress.hints.Crowded, l.progress.hints.Queued
+	w.Disk = l.saver.awaitsRoom()
 	w.Date, w.Majority = l.waiting && l.n.date.unknown, l.waiting || len(l.inbox.quarantine) > 0
 	for _, b := range l.tracker.backups {
-		if l.commitOverdue() && b.match < l.windows.last.Index {
+		if l.commitOverdue() && l.inFlight() && b.match < l.windows.last.Index { // with no machine, a window flies on after its commit
 			w.Seats = append(w.Seats, l.g.seats[b.seat])
 		}
 	}

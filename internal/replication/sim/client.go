@@ -15,6 +15,8 @@ const AnyInstance = replica.AnyInstance
 type Client struct {
 	// OnMessage, if set, is given each message as it comes, in place of Recv.
 	OnMessage func(payload []byte)
+	// Tamper, if set, returns what is sent in the place of each frame.
+	Tamper func(frame []byte) []byte
 
 	chip     *Chip
 	end      *replica.Client
@@ -123,7 +125,9 @@ func (cl *Client) transmit(to int, frame []byte) {
 	if !slices.Contains(cl.spokeTo, to) {
 		cl.spokeTo = append(cl.spokeTo, to)
 	}
-	frame = bytes.Clone(frame)
+	if frame = bytes.Clone(frame); cl.Tamper != nil {
+		frame = cl.Tamper(frame)
+	}
 	for _, at := range c.net.arrivals(connection{from: cl.token, to: uint64(to)}, len(frame)) {
 		p.do(at, func() {
 			p.node.ReceiveClient(frame)

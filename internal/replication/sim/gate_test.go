@@ -229,6 +229,10 @@ func TestRescueCopiesStayUntilTheSeatsHaveSynced(t *testing.T) {
 			t.Fatal("no checkpoint has been written, or a log names one that rests on copies")
 		}
 		if seed%2 == 0 {
+			if seed%4 == 2 { // the process that has had them made ends
+				s.Kill(0)
+				s.Restart(0)
+			}
 			s.SetHung(keeperA, false)
 			s.SetHung(keeperB, false)
 			if s.must(s.RunUntil(s.Whole)); s.Spares() > 0 {

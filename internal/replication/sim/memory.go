@@ -1,6 +1,8 @@
 package sim
 
-// Hold is part of replica.Memory, as is Fits.
+import "time"
+
+// Hold is part of replica.Memory, as is the rest of this file.
 func (p *process) Hold(kernel int, bytes int64) { p.holds[kernel] = bytes }
 
 func (p *process) Fits() bool {
@@ -14,3 +16,10 @@ func (p *process) Fits() bool {
 	}
 	return all <= p.chip.opts.HostMemory
 }
+
+// Bursts is for hosts that have no disk for their machines' memory.
+func (p *process) Bursts() bool { return !p.Fits() }
+
+func (p *process) Spills() bool { return false }
+
+func (p *process) Interval(int64) int64 { return int64(time.Hour) }

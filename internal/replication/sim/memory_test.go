@@ -73,7 +73,7 @@ func TestAStandInNeedsRoom(t *testing.T) {
 			}
 			fail(0)
 			s.must(s.RunFor(20 * time.Second))
-			if host, k := s.standIn(); c.runsOn < 0 && (!k.Wait.Memory || k.State != replica.Waiting) || c.runsOn >= 0 && (host != c.runsOn || k.State != replica.Running) {
+			if host, k := s.standIn(); c.runsOn < 0 && (!k.Wait.Memory || k.Wait.Seats != nil || k.State != replica.Waiting) || c.runsOn >= 0 && (host != c.runsOn || k.State != replica.Running) {
 				t.Errorf("host %d says %+v", host, k)
 			}
 			mend(0)
@@ -110,6 +110,29 @@ func TestAKernelThatHasShrunkNeedsNoRoomForItsPast(t *testing.T) {
 	s.must(s.RunFor(5 * time.Second))
 	if _, k := s.standIn(); k.State != replica.Running {
 		t.Errorf("its stand-in says %+v", k)
+	}
+}
+
+// Kernel 0 is small when it is taken over, and every host that could run it has a heavy one.
+func TestAStandInThatOutgrowsItsHostWaits(t *testing.T) {
+	const kernels = 3
+	toys := toy.Factory(kernels, false)
+	s := begin(t, sim.Options{Kernels: kernels, Hosts: kernels, HostMemory: heavyHeap * 3 / 2, Factory: func(id int, send machine.Send) machine.Machine {
+		return swelling{toys(id, send).(*toy.Machine)}
+	}})
+	defer s.Close()
+	s.call(s.attach(1, 1), toy.Job{Pages: 16})
+	s.call(s.attach(2, 1), toy.Job{Pages: 16})
+	s.Kill(0)
+	s.call(s.attach(0, 1), toy.Job{Pages: 16})
+	s.must(s.RunFor(5 * time.Second))
+	if _, k := s.standIn(); !k.Wait.Memory || k.State != replica.Waiting {
+		t.Fatalf("its stand-in says %+v", k)
+	}
+	s.call(s.attach(2, 1), toy.Job{})
+	s.must(s.RunFor(5 * time.Second))
+	if host, k := s.standIn(); host != 2 || k.State != replica.Running {
+		t.Errorf("host 2 has room now, but host %d says %+v", host, k)
 	}
 }
 

@@ -63,6 +63,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 		in.memo = make([]byte, c.layout.MemoSize())
 	}
 	cfg.SyncLogs, cfg.Rescue = p.syncLogs, p.rescue
+	cfg.Spares, _ = rescueFolders{p.chip}.Spares()
 	cfg.Failed, cfg.Memo = p.diskFailed, replica.Memo{Name: c.hosts[in.host].memo, Bytes: in.memo}
 	if c.opts.Capacity != 0 {
 		c.shareDisk(in, &cfg)

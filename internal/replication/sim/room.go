@@ -53,3 +53,6 @@ func (r *room) Claim(kernel int, c replica.Claim) (others replica.Claim) {
 }
 
 func (r *room) Lacked(err error) bool { return errors.Is(err, syscall.ENOSPC) }
+
+// Usurped takes what is occupied to have been so before the chip began.
+func (r *room) Usurped(int64) int64 { return 0 }

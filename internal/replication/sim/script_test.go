@@ -338,6 +338,53 @@ func TestLostHistoryHalts(t *testing.T) {
 	}))
 }
 
+// astonished panics at mail that it does not await, as a kernel does at an answer to no question.
+type astonished struct {
+	machine.Machine
+	awaits bool
+}
+
+func (a *astonished) Apply(now, set int64, seed uint64, inputs []machine.Input) {
+	for _, in := range inputs {
+		if a.awaits = a.awaits || in.From.IsClient() && !in.Detached; !a.awaits && !in.Detached {
+			panic("an answer to no question")
+		}
+	}
+	a.Machine.Apply(now, set, seed, inputs)
+}
+
+func TestNoMachineIsGivenMailOfALostHistory(t *testing.T) {
+	t.Parallel()
+	s := begin(t, sim.Options{Kernels: 9, MayHalt: true, Factory: func(id int, send machine.Send) machine.Machine {
+		return &astonished{toy.Factory(9, false)(id, send), id != 0}
+	}})
+	client := s.attach(0, sim.AnyInstance)
+	s.must(s.RunFor(time.Second))
+	images := map[int]sim.Image{}
+	for _, id := range s.Layout().Seats(0) {
+		images[id] = s.Image(id)
+	}
+	client.Send(toy.Job{Hops: 1, Sleep: int64(2 * time.Second)}.Encode())
+	s.must(s.RunFor(3 * time.Second))
+	for _, id := range s.Layout().Seats(0) {
+		s.Restore(id, images[id])
+		s.Restart(id)
+	}
+	s.Unwatch()
+	why := ""
+	s.must(s.RunUntil(func() bool {
+		s.each(func(id int) {
+			for _, k := range s.Status(id).Kernels {
+				why += k.Reason
+			}
+		})
+		return why != ""
+	}))
+	if !strings.Contains(why, "history is lost") {
+		t.Fatal(why)
+	}
+}
+
 // wayward has a hash that depends on which copy it is.
 type wayward struct {
 	machine.Machine

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,16 +23,8 @@ func TestAHostIsTakenInWhoseSeatsFoundNoRoomElsewhere(t *testing.T) {
 			const capacity, chunks = 256 * mib, 4
 			s := begin(t, sim.Options{Kernels: kernels, Hosts: hosts, FarApart: true, MaxLog: crampedLog, Capacity: capacity, Factory: ladenFactory(kernels)})
 			clients := s.lade(chunks)
-			s.must(s.RunFor(20 * time.Second))
-			lost, used := hosts-1, make([]int64, hosts)
-			s.each(func(id int) { used[s.Layout().HostOf(id)] += int64(s.DiskUse(id)) })
-			for host := range lost {
-				s.Occupy(host, capacity-used[host]-7*mib)
-			}
-			s.LoseHost(lost, false)
-			s.change(replica.Lose, lost)
-			s.must(s.RunFor(30 * time.Second))
-			s.MendHost(lost)
+			lost := hosts - 1
+			s.strand(capacity, lost)
 			add := replica.Change{Kind: replica.PlanAdd, Host: lost}
 			if s.Change(add) {
 				t.Fatal("all seats have found room")
@@ -44,5 +37,50 @@ func TestAHostIsTakenInWhoseSeatsFoundNoRoomElsewhere(t *testing.T) {
 				s.expectCount(client, chunks+1)
 			}
 		})
+	}
+}
+
+func TestTwoHostsAreTakenInTogetherForKernelsThatAreTwoShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("copies many megabytes")
+	}
+	t.Parallel()
+	const kernels, hosts, capacity, chunks = 14, 7, 256 * mib, 4
+	s := begin(t, sim.Options{Kernels: kernels, Hosts: hosts, Failures: 2, FarApart: true, MaxLog: crampedLog, Capacity: capacity, Factory: ladenFactory(kernels)})
+	clients := s.lade(chunks)
+	s.strand(capacity, 5, 6)
+	add := replica.Change{Kind: replica.PlanAdd, Host: 5, Second: 5, Stranded: s.Census().Stranded(s.Layout())}
+	if s.Change(add) {
+		t.Fatal("one host has taken all the seats")
+	}
+	add.Second = 6
+	s.decree(add)
+	s.change(replica.Finish, 0)
+	s.must(s.RunUntil(s.Whole))
+	s.LoseHost(0, false)
+	s.LoseHost(1, false)
+	for _, client := range clients {
+		s.expectCount(client, chunks+1)
+	}
+}
+
+// strand fills the disks, has some hosts removed, and brings those back.
+func (s *script) strand(capacity int64, lost ...int) {
+	s.must(s.RunFor(20 * time.Second))
+	used := make([]int64, len(s.Layout().Members()))
+	s.each(func(id int) { used[s.Layout().HostOf(id)] += int64(s.DiskUse(id)) })
+	for host := range used {
+		if slices.Contains(lost, host) {
+			s.LoseHost(host, false)
+		} else {
+			s.Occupy(host, capacity-used[host]-7*mib)
+		}
+	}
+	for _, host := range lost {
+		s.change(replica.Lose, host)
+	}
+	s.must(s.RunFor(30 * time.Second))
+	for _, host := range lost {
+		s.MendHost(host)
 	}
 }

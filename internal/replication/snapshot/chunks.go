@@ -280,6 +280,11 @@ func (s *Chunks) Suspect(c machine.Chunk) {
 	})
 }
 
+// Reconsider is for a chunk that has a file. If it is not whole, it is to be checked again: somebody may have put a copy back.
+func (s *Chunks) Reconsider(c machine.Chunk) {
+	s.change(c, func(f *chunkState) { f.unchecked = !f.whole })
+}
+
 // ReadAt reads some of a chunk's file, and does not check it.
 func (s *Chunks) ReadAt(c machine.Chunk, into []byte, at int64) error {
 	f, err := s.disk.Open(s.Name(c))

@@ -135,14 +135,10 @@ func (e cacheEntry) mapImage(file *os.File) image {
 func (e cacheEntry) store(m image) image { return e.storeDraft(draft{front: m}) }
 
 func (e cacheEntry) storeDraft(d draft) image {
-	if e == "" {
+	if !e.makeRoom(d.size()) {
 		return nil
 	}
-	dir := filepath.Dir(string(e))
-	if !makeRoom(dir, int64(d.size())) {
-		return nil
-	}
-	temporary, err := os.CreateTemp(dir, filepath.Base(string(e))+".new")
+	temporary, err := os.CreateTemp(filepath.Dir(string(e)), filepath.Base(string(e))+".new")
 	if err != nil {
 		return nil
 	}
@@ -194,6 +190,10 @@ func (e cacheEntry) sync() {
 // cacheLimit is the size of a cache in bytes, beyond which its oldest files are removed.
 const cacheLimit = 4 << 30
 
+func (e cacheEntry) makeRoom(size int) bool {
+	return e != "" && makeRoom(filepath.Dir(string(e)), int64(size))
+}
+
 // makeRoom reports whether the cache can take a file of some size. A chip's logs may need the same disk, so the cache never
 // takes more than a quarter of the room that the disk would have without it. Only other builds' files make way for that: one
 // that is removed while it is mapped keeps its room, and is no longer counted.
@@ -201,7 +201,12 @@ func makeRoom(dir string, size int64) bool {
 	fits := func() bool {
 		var disk unix.Statfs_t
 		held := prune(dir, cacheLimit-size)
-		return unix.Statfs(dir, &disk) != nil || disk.Blocks == 0 || held+size <= (int64(disk.Bavail)*disk.Bsize+held)/4
+		if unix.Statfs(dir, &disk) != nil {
+			return true
+		} else if limit := tmpfsLimit.Load(); disk.Type == unix.TMPFS_MAGIC && limit != 0 && held+size > limit {
+			return false
+		}
+		return disk.Blocks == 0 || held+size <= (int64(disk.Bavail)*disk.Bsize+held)/4
 	}
 	if fits() {
 		return true

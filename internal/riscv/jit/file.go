@@ -168,10 +168,10 @@ func (f *file) obtain(number int, gather func() map[sample]int64) {
 		defer done()
 		src.under = under
 	}
-	switch built := build(src, entry); {
+	switch built := build(src, entry, func() { f.saveProfile(number, src.samples) }); {
 	case built != nil:
-		if f.publish(f.own(built), number); number > 0 {
-			f.saveProfile(number, src.samples)
+		if f.publish(f.own(built), number); f.savesProfileOf(number) {
+			f.entry.syncProfile()
 		}
 	case f.Pending():
 		f.publish(untranslated, lastGeneration)
@@ -198,21 +198,22 @@ var textVoucher atomic.Pointer[func(text []byte)]
 func VouchForTextsWith(vouch func(text []byte)) { textVoucher.Store(&vouch) }
 
 // build returns the image of src from the cache if it can be put there, or else from private memory, or nil.
-func build(src *source, entry cacheEntry) image {
+// If src can be translated, it calls beforeSharing.
+func build(src *source, entry cacheEntry, beforeSharing func()) image {
 	if !mayMapTranslation() {
 		return nil
 	}
-	room, err := mapAnonymous(imageBound(len(src.text)), writable)
-	if err != nil {
+	room, inMemory := scratchFor(src, entry)
+	if room == nil {
 		return nil
 	}
-	_ = unix.Madvise(room[min(len(room), hugePage):], unix.MADV_HUGEPAGE) // only advice
 	var shared image
 	if d, err := translateOnAllCores(src, room); err == nil {
 		if vouch := textVoucher.Load(); vouch != nil {
 			(*vouch)(src.text)
 		}
-		if shared = entry.storeDraft(d); shared == nil && d.size() <= len(room) && claimPrivate(room[:d.size()]) {
+		beforeSharing()
+		if shared = entry.storeDraft(d); shared == nil && inMemory && d.size() <= len(room) && claimPrivate(room[:d.size()]) {
 			built := room[:0]
 			for part := range d.parts {
 				built = append(built, part...)

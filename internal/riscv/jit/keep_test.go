@@ -100,7 +100,7 @@ func TestACopyWithOneFrameTwice(t *testing.T) {
 func TestWhatNoCacheTakesIsBounded(t *testing.T) {
 	e := newEngine(t, "").Engine
 	text := keepMany(e, 0, 1)[0]
-	translate := func() image { return build(textSource(text, riscv.NoSlot, false), "") }
+	translate := func() image { return build(textSource(text, riscv.NoSlot, false), "", func() {}) }
 	built := translate()
 	if built == nil {
 		t.Fatal("nothing was translated")

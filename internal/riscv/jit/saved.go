@@ -115,14 +115,38 @@ func (f *file) savedProfile() *Profile {
 	return p
 }
 
+func (f *file) savesProfileOf(generation int) bool {
+	_, isCopy := f.text.Keeper.(*keeper)
+	return generation > 0 && f.entry != "" && !isCopy && !f.key.Counts
+}
+
 // saveProfile leaves one that is of a later generation.
+//
+// Invariant: a profile has its name before its generation does. The process may end at any moment, and nobody samples for a generation
+// that the cache has. A short program would be over before a sync, so that comes later: ReadProfile refuses what a crash has torn.
 func (f *file) saveProfile(generation int, samples map[sample]int64) {
-	if _, isCopy := f.text.Keeper.(*keeper); f.entry == "" || isCopy || f.key.Counts {
+	if !f.savesProfileOf(generation) {
 		return
 	}
-	if old := f.savedProfile(); old == nil || int(old.header.Generation) < generation {
-		p := Profile{profileHeader{[len(profileMagic)]byte([]byte(profileMagic)), f.key, uint32(generation)}, samples}
-		_ = hostfile.Write(f.entry.profilePath(), p.pack()) // or else the text will be sampled again
+	if old := f.savedProfile(); old != nil && int(old.header.Generation) >= generation {
+		return
+	}
+	path := f.entry.profilePath()
+	temporary, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new")
+	if err != nil {
+		return
+	}
+	defer os.Remove(temporary.Name())
+	p := Profile{profileHeader{[len(profileMagic)]byte([]byte(profileMagic)), f.key, uint32(generation)}, samples}
+	if _, err := temporary.Write(p.pack()); errors.Join(err, temporary.Close()) == nil {
+		_ = os.Rename(temporary.Name(), path) // a cache may lose any file
+	}
+}
+
+// syncProfile returns when the saved profile is on the disk, if it can be.
+func (e cacheEntry) syncProfile() {
+	if saved, err := hostfile.OpenRegular(e.profilePath(), os.O_RDONLY); err == nil {
+		_ = errors.Join(saved.Sync(), saved.Close(), hostfile.SyncDir(filepath.Dir(saved.Name()))) // a cache may lose any file
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/riscv"
 )
 
@@ -24,6 +26,30 @@ func trainedProfile(t *testing.T, dir string) (f *file, packed []byte) {
 		t.Fatal(err)
 	}
 	return f, packed
+}
+
+// A process may end between any two of its renames.
+func TestAProfileIsInTheCacheBeforeItsGeneration(t *testing.T) {
+	dir := cacheDir(t)
+	watch, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err == nil {
+		defer unix.Close(watch)
+		_, err = unix.InotifyAddWatch(watch, dir, unix.IN_MOVED_TO)
+	}
+	if err != nil {
+		t.Skip("this host has no watch to spare: ", err)
+	}
+	f, _ := trainedProfile(t, dir)
+	renames := make([]byte, 64<<10)
+	if _, err := unix.Read(watch, renames); err != nil {
+		t.Fatal(err)
+	}
+	for number := 1; number <= lastGeneration; number++ {
+		before, _, stored := bytes.Cut(renames, []byte(filepath.Base(f.entry.generation(number).unsynced())))
+		if saved := bytes.Count(before, []byte(filepath.Base(f.entry.profilePath()))); !stored || saved != number {
+			t.Errorf("generation %d: stored: %v, after %d profiles", number, stored, saved)
+		}
+	}
 }
 
 func TestAProfileOutlivesItsTranslations(t *testing.T) {

@@ -1755,7 +1755,9 @@ type Journal struct {
 	// The host may have those up to this one.
 	MaybeDone uint64 `protobuf:"varint,3,opt,name=maybe_done,json=maybeDone,proto3" json:"maybe_done,omitempty"`
 	// The directory to which they were made.
-	Top           *FileId `protobuf:"bytes,4,opt,name=top,proto3" json:"top,omitempty"`
+	Top *FileId `protobuf:"bytes,4,opt,name=top,proto3" json:"top,omitempty"`
+	// The term of the folder's last server, or 0 if that is not known.
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1816,6 +1818,13 @@ func (x *Journal) GetTop() *FileId {
 		return x.Top
 	}
 	return nil
+}
+
+func (x *Journal) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Change is one thing that a job has done to a live folder.
@@ -1985,7 +1994,9 @@ type Target struct {
 	Handle uint64   `protobuf:"varint,2,opt,name=handle,proto3" json:"handle,omitempty"`
 	Seen   *Version `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	// The file is as an earlier change has left it, and not as seen says.
-	Follows       bool `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"`
+	Follows bool `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"`
+	// The job has had the file open since the host last saw it, so no other at the path will do.
+	Held          bool `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2044,6 +2055,13 @@ func (x *Target) GetSeen() *Version {
 func (x *Target) GetFollows() bool {
 	if x != nil {
 		return x.Follows
+	}
+	return false
+}
+
+func (x *Target) GetHeld() bool {
+	if x != nil {
+		return x.Held
 	}
 	return false
 }
@@ -2457,13 +2475,14 @@ const file_archive_proto_rawDesc = "" +
 	"\n" +
 	"maybe_done\x18\x04 \x01(\x04R\tmaybeDone\x12\x1a\n" +
 	"\bproblems\x18\x05 \x03(\fR\bproblems\x121\n" +
-	"\apartial\x18\x06 \x03(\v2\x17.rookery.archive.TargetR\apartial\"w\n" +
+	"\apartial\x18\x06 \x03(\v2\x17.rookery.archive.TargetR\apartial\"\x8b\x01\n" +
 	"\aJournal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x1d\n" +
 	"\n" +
 	"maybe_done\x18\x03 \x01(\x04R\tmaybeDone\x12)\n" +
-	"\x03top\x18\x04 \x01(\v2\x17.rookery.archive.FileIdR\x03top\"\xe8\x04\n" +
+	"\x03top\x18\x04 \x01(\v2\x17.rookery.archive.FileIdR\x03top\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"\xe8\x04\n" +
 	"\x06Change\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.rookery.archive.Change.OpR\x02op\x12+\n" +
 	"\x04file\x18\x02 \x01(\v2\x17.rookery.archive.TargetR\x04file\x12'\n" +
@@ -2501,12 +2520,13 @@ const file_archive_proto_rawDesc = "" +
 	"\bTRUNCATE\x10\b\x12\t\n" +
 	"\x05PUNCH\x10\t\x12\x12\n" +
 	"\x0eSET_ATTRIBUTES\x10\n" +
-	"\"|\n" +
+	"\"\x90\x01\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\x04R\x06handle\x12,\n" +
 	"\x04seen\x18\x03 \x01(\v2\x18.rookery.archive.VersionR\x04seen\x12\x18\n" +
-	"\afollows\x18\x04 \x01(\bR\afollows\"q\n" +
+	"\afollows\x18\x04 \x01(\bR\afollows\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\bR\x04held\"q\n" +
 	"\x05Whole\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\x04R\x06handle\x12\x12\n" +

@@ -155,7 +155,7 @@ func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, 
 		r := readings[i]
 		if r.err == nil && s.handles.mapped[r.id] > 0 { // a later version is better than none, and its own report follows
 			w.Stat.Version, w.Stat.Size = s.versionOf(r.status), r.entry.Size
-			w.Stat.Mtime, w.Stat.Ctime = s.clock.toChip(r.version.Mtime), s.clock.toChip(r.version.Ctime)
+			w.Stat.Mtime, w.Stat.Ctime = s.clock.toChip(r.version.Mtime), s.clock.momentToChip(r.version.Ctime)
 		}
 		if r.err == nil && s.versionOf(r.status) == w.Stat.Version && r.entry.Size == w.Stat.Size && r.entry.Content != (image.Hash{}) {
 			r.giveContent(&w.Stat)

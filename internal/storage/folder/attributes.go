@@ -1,9 +1,11 @@
 package folder
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,9 +34,9 @@ func (a *attempt) changeAttributes() error {
 	defer f.close()
 	sets := a.keepLaterAttributes(f)
 	if sets&foldermsg.SetsMode != 0 {
-		if why := a.checkMode(f); why != nil {
+		if why := a.checkMode(f, a.File.Path, a.Mode); why != nil {
 			sets &^= foldermsg.SetsMode
-			a.result.Note = fmt.Sprintf("%s keeps its mode: %v", a.hostPaths(), cause(why))
+			a.problem("%s keeps its mode: %v", a.hostPaths(), cause(why))
 		}
 	}
 	known := !f.isRegular() || a.isAsLeft(a.File, f) || a.isHalfMade(f) || a.isSeen(a.File, f.status)
@@ -48,7 +50,7 @@ func (a *attempt) changeAttributes() error {
 		return err
 	}
 	editedAt := a.editedAt(f.status)
-	if !known && sets&foldermsg.SetsMtime != 0 && editedAt > a.clock.toHost(a.Ctime) { // an older time would hide that from make
+	if !known && sets&foldermsg.SetsMtime != 0 && editedAt > a.clock.momentToHost(a.Ctime) { // an older time would hide that from make
 		sets &^= foldermsg.SetsMtime
 		a.note("%s keeps its time, since the host changed it after the job had set another", a.hostPaths())
 	}
@@ -79,8 +81,18 @@ func (a *attempt) changeAttributes() error {
 	if a.keepCopy(f.status, now); !known {
 		a.noteUnseen(now, editedAt)
 	}
-	a.leave(at, now, known && now.size() == f.size(), wasTold && a.result.Note == "")
+	a.leave(at, now, known && now.size() == f.size(), wasTold && a.result.Note+a.result.Problem == "")
+	if a.result.File.Version != (foldermsg.Version{}) && (sets&foldermsg.SetsXattrs != 0 || !wasTold || f.mode&0o400 == 0) && a.hasOtherXattrs(f) {
+		a.result.File.Version.Ctime-- // so that the chip takes them from the Listing that follows
+		a.noteOwn(at, now, false)
+	}
 	return nil
+}
+
+// hasOtherXattrs reports whether a file's are not those of the change.
+func (a *attempt) hasOtherXattrs(f file) bool {
+	values, err := userXattrs(pathOf(f.fd), unix.Listxattr, unix.Getxattr)
+	return err == nil && !maps.Equal(values, maps.Collect(a.Xattrs.All()))
 }
 
 // syncFile makes a SetAttributes that sets nothing.
@@ -121,24 +133,38 @@ func (s *server) findByPath(path string) (file, event, error) {
 	return f, s.nameOf(p), err
 }
 
-// checkMode fails if a file must not get the change's mode.
-func (a *attempt) checkMode(f file) error {
+// checkMode fails if a file must not get a mode.
+func (s *server) checkMode(f file, path string, mode uint32) error {
 	if f.isDir() {
-		return a.guard.checkMode(f.status, a.Mode)
-	} else if a.Mode&^f.mode&0o022 == 0 {
+		return s.guard.checkMode(f.status, mode)
+	} else if !foldermsg.Exposes(f.mode, mode) {
 		return nil
 	}
-	p, err := a.locate(a.File.Path)
+	p, err := s.locate(path)
 	defer p.close()
 	if err != nil || p.found.id != f.id {
 		return nil
 	}
-	return a.guard.checkChange(p.dir, p.name, p.found)
+	return s.guard.checkChange(p.dir, p.name, p.found)
+}
+
+func (s *server) probeMode(ctx context.Context, m foldermsg.ProbeMode) error {
+	answer := foldermsg.ModeProbed{Question: m.Question}
+	if f, _, err := s.find(m.File); err == nil {
+		if why := s.checkMode(f, m.File.Path, m.Mode); why != nil {
+			answer.Refusal = fmt.Sprintf("%s keeps its mode: %v", s.hostPath(m.File.Path), cause(why))
+		}
+		f.close()
+	}
+	return s.send(ctx, answer)
 }
 
 func (a *attempt) setAttributes(f file, sets foldermsg.Attributes) error {
 	if sets&foldermsg.SetsXattrs != 0 { // first, since it takes the right to write
 		err := a.setXattrs(f)
+		if err == unix.EACCES && canWiden(f.status) { // the chip has checked the job's call
+			err = widened([]file{f}, 0o600, func() error { return a.setXattrs(f) })
+		}
 		if err == unix.EOPNOTSUPP {
 			a.result.Note = fmt.Sprintf("the extended attributes of %s were not set, since its file system has none", a.hostPath(a.File.Path))
 		} else if err != nil {
@@ -146,6 +172,9 @@ func (a *attempt) setAttributes(f file, sets foldermsg.Attributes) error {
 		}
 	}
 	if sets&foldermsg.SetsMode != 0 && !f.isSymlink() && a.Mode&^unix.S_IFMT != f.perm() {
+		if f.isDir() && a.Mode&0o100 == 0 {
+			a.keepFootholdsIn(f)
+		}
 		if err := f.chmod(a.permitted(f.status, a.Mode)); err != nil {
 			return err
 		}
@@ -181,7 +210,7 @@ func (a *attempt) setTimes(f file, sets foldermsg.Attributes) error {
 	// An archive has only the nearest time that fits in nanoseconds. If that is the file's, it stays as it is.
 	if sets&foldermsg.SetsMtime != 0 && !(abi.IsFarthest(mtime) && a.Far.Mtime == 0 && mtime/1e9 == f.version.Mtime/1e9) {
 		times[1] = timespec(mtime, a.Far.Mtime)
-		if ahead < mostAhead {
+		if a.clock.mayBePresent(ahead) {
 			a.dirty.newest = max(a.dirty.newest, shifted(mtime, -int64(a.clock.skew)))
 		}
 	}
@@ -206,6 +235,11 @@ func (a *attempt) setXattrs(f file) error {
 		return err
 	}
 	wanted := maps.Collect(a.Xattrs.All())
+	if len(a.XattrNames) > 0 {
+		isOther := func(name, _ string) bool { return !slices.Contains(a.XattrNames, name) }
+		maps.DeleteFunc(had, isOther)
+		maps.DeleteFunc(wanted, isOther)
+	}
 	for name := range had {
 		if _, stays := wanted[name]; stays {
 			continue

@@ -18,12 +18,14 @@ import (
 
 // changeBytes makes a Write, Append, Truncate or Punch.
 func (a *attempt) changeBytes() error {
-	if a.Op == foldermsg.Append && a.replay == nil { // any other change of another file is a conflict
-		a.regain(a.File)
-	}
 	p, err := a.locate(a.File.Path)
 	defer p.close()
 	fd, held := a.handles.get(a.File.Handle)
+	if a.Op == foldermsg.Append && a.earlier != nil && a.earlier.Appended == len(a.Data) && !held && a.earlier.Found.ID != a.chipID(p.found) {
+		a.result.File.ID = a.earlier.Found.ID // the host has taken the file away, with the job's bytes
+		a.syncAgain(a.Change)
+		return nil
+	}
 	var f file
 	if held && a.isExpected(a.File, p.found) { // its name may go at any moment
 		if err = a.guard.checkChange(p.dir, p.name, p.found); err == nil {
@@ -41,6 +43,8 @@ func (a *attempt) changeBytes() error {
 		a.result.Refusal = abi.EIO
 		return nil
 	case err != nil:
+	case a.Op == foldermsg.Append && a.File.Held && !a.isExpected(a.File, p.found) && !a.inDoubt() && a.replay == nil && a.top.id == a.folder.Top:
+		err = errors.New("the file that the job has open lost that name while the folder had no server")
 	case p.found.exists():
 		err = a.guard.checkChange(p.dir, p.name, p.found)
 		if err == nil {
@@ -57,6 +61,7 @@ func (a *attempt) changeBytes() error {
 	}
 	if f.isRegular() {
 		a.shared = a.isExpected(a.File, f.status) && a.isShared(f)
+		a.result.Rivalled = a.shared
 		known, harmful, err = a.assess(f)
 		if err != nil {
 			return err
@@ -106,10 +111,14 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 		return true, false, nil
 	}
 	if a.replay != nil && a.replay.files[a.File.Handle] != nil {
+		a.replay.files[a.File.Handle].meet(f.version)
 		asLeft := a.isAsLeft(a.File, f)
 		own, err := a.overwritesOnlyItsOwn(f)
 		own = own || asLeft
 		if own && a.Op == foldermsg.Append && a.Offset != f.size() {
+			if differs, _ := differsFromData(f, a.Change, f.size()); !differs { // a file that cannot be read is named too
+				a.notePresumed()
+			}
 			a.Op = foldermsg.Write
 		} else if !own && err == nil && a.Op == foldermsg.Append {
 			if a.MadeAt != 0 && a.Offset < f.size() && a.isExpected(a.File, f.status) { // the host has written over it
@@ -138,6 +147,8 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 		return true, false, err
 	}
 	switch {
+	case !a.isExpected(a.File, f.status) && !a.emptiesFile() && !a.inDoubt() && a.top.id == a.folder.Top: // it would be a mixture of two files
+		return false, true, nil
 	case a.Op == foldermsg.Truncate:
 		return a.Size == 0 && f.size() == 0, a.Size < f.size(), nil
 	case a.Offset >= f.size():
@@ -225,7 +236,7 @@ func (a *attempt) replace(p place, old file) (file, error) {
 	} else if a.result.Resend { // or else it is as after >> or >, which would have made the file again
 		a.problem("%s was removed on the host while the job changed it: the job's version is there now", a.hostPath(p.path))
 	}
-	if err := makeNode(p.dir.fd, p.name, unix.S_IFREG|0o600, ""); err != nil {
+	if err := makeNode(plainCall, p.dir.fd, p.name, unix.S_IFREG|0o600, ""); err != nil {
 		return file{}, err
 	}
 	f, err := a.systems.open(p.dir.fd, p.name)
@@ -263,10 +274,10 @@ func (a *attempt) write(p place, f file, known bool) error {
 		if err != nil {
 			return err
 		}
-		c.Data = c.Data[done:]
+		a.intent.Appended = done
 		a.intent.Found.Version.Size = min(from, f.size())
 	}
-	if err := a.record(); err != nil {
+	if err := a.recordCall(); err != nil {
 		return err
 	}
 	if f.mode&setID != 0 && self().privileged { // Linux does this for any other user
@@ -278,7 +289,7 @@ func (a *attempt) write(p place, f file, known bool) error {
 	if !a.merged {
 		a.parts = []span{{0, len(c.Data)}}
 	}
-	if err := writeParts(f, c, a.parts); err != nil {
+	if err := writeParts(f, c, a.parts, a.appendRest); err != nil {
 		return err
 	}
 	if p.path != "" && a.guard.own.IsTrustedName(p.name) && a.guard.own.ForgedByFile(p.name, hostfile.At(p.dir.fd, p.name)) {
@@ -308,33 +319,30 @@ func (a *attempt) write(p place, f file, known bool) error {
 	return nil
 }
 
-// reopenAsOwner opens a file whatever its mode, if that is the user's to change. The job's call to open has been checked
-// already, and the mode may have changed since: git writes its objects through files that it made read-only.
-func reopenAsOwner(f file, flags int) (*os.File, error) {
-	open, err := f.reopen(flags)
-	if err != unix.EACCES || f.uid != self().uid {
-		return open, err
-	}
-	now, err := statAt(f.fd, "")
-	if err != nil {
-		return nil, err
-	}
-	if err := f.chmod(now.perm() | 0o600); err != nil {
-		return nil, unix.EACCES
-	}
-	open, err = f.reopen(flags)
-	if failure := f.chmod(now.perm()); failure != nil {
-		open.Close()
-		return nil, failure
-	}
-	return open, err
+func writeBytes(f file, c foldermsg.Change) error {
+	return writeParts(f, c, []span{{0, len(c.Data)}}, func(w *os.File) error { return failureOf(w.Write(c.Data)) })
 }
 
-func writeBytes(f file, c foldermsg.Change) error { return writeParts(f, c, []span{{0, len(c.Data)}}) }
+// appendRest follows recordCall.
+func (a *attempt) appendRest(w *os.File) error {
+	for rest := a.Data[a.intent.Appended:]; len(rest) > 0; rest = a.Data[a.intent.Appended:] {
+		size, err := a.call(unix.SYS_WRITE, int(w.Fd()), rest, len(rest))
+		if err != nil || size == len(rest) {
+			return err
+		} else if size == 0 {
+			return io.ErrShortWrite
+		}
+		a.intent.Appended += size
+		if err := a.recordCall(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // writeParts makes a change, but of a Write only some parts. It keeps the file open only for that, since a program that is
 // open for writing could not be run on the host.
-func writeParts(f file, c foldermsg.Change, parts []span) error {
+func writeParts(f file, c foldermsg.Change, parts []span, appendTo func(*os.File) error) error {
 	flags := unix.O_WRONLY
 	if c.Op == foldermsg.Append {
 		flags |= unix.O_APPEND
@@ -349,7 +357,7 @@ func writeParts(f file, c foldermsg.Change, parts []span) error {
 			_, err = w.WriteAt(c.Data[parts[i].start:parts[i].end], c.Offset+int64(parts[i].start))
 		}
 	case foldermsg.Append:
-		_, err = w.Write(c.Data)
+		err = appendTo(w)
 	case foldermsg.Truncate:
 		err = w.Truncate(c.Size)
 	case foldermsg.Punch:
@@ -389,13 +397,18 @@ func readAt(f file, offset int64, size int) ([]byte, error) {
 
 // resumeAppend returns how much of an Append an earlier server has made, to a file that was at least so long before.
 func (a *attempt) resumeAppend(f file, from int64) (int, error) {
+	if e := a.earlier; e != nil && e.Winner != eitherWon && !a.blind && e.Found.ID == a.chipID(f.status) {
+		return e.Appended, nil
+	}
 	at, done, err := findAppended(f, from, a.Data)
-	if done == 0 || err != nil {
+	if done == 0 || err != nil || a.isAddedByReplay(at) {
 		return 0, err
 	}
 	isWhole := done == len(a.Data) || a.Data[done-1] == '\n' // as a program would have written it
 	if a.earlier != nil && isWhole && f.version.Mtime != a.clock.toHost(a.Mtime) {
-		a.note("%s was appended to just as the folder's server was lost, and has those bytes once: "+foldermsg.Undecided, a.hostPath(a.File.Path))
+		a.reportUndecided(a.File.Path, "appended to")
+	} else {
+		a.notePresumed()
 	}
 	if a.blind { // they may be only in Linux's cache, which does not write again what the disk has refused
 		err = writeBytes(f, foldermsg.Change{Op: foldermsg.Write, Offset: at, Data: a.Data[:done]})

@@ -25,6 +25,8 @@ type attempt struct {
 	blind bool
 	// unmade says that this server has seen the name as it was before the change, so no earlier one has changed it.
 	unmade bool
+	// filled are the directories whose modes its call widens.
+	filled []file
 
 	// These are for a change of bytes. shared says that a program on the host writes the file too.
 	view   *view // or nil
@@ -56,7 +58,7 @@ func (s *server) change(ctx context.Context, c foldermsg.Change) error {
 		result = a.result
 	}
 	s.applied, result.Mirrored = c.Number, c.Awaited && s.isMirrored(c)
-	if s.sendLater(result); !c.Awaited && result.Problem == "" {
+	if s.sendLater(result); !c.Awaited && result.Problem == "" && !result.Rivalled {
 		return nil
 	}
 	return s.sendKept(ctx)
@@ -116,6 +118,10 @@ func (a *attempt) make() error {
 	if a.Op == foldermsg.Skip {
 		return nil
 	}
+	if a.Afresh {
+		delete(a.ledger.diverted, a.File.Handle)
+	}
+	a.noteOvertaken()
 	if a.replay != nil && a.followReplay() {
 		return a.unmarkReplayed()
 	}
@@ -125,6 +131,14 @@ func (a *attempt) make() error {
 			return unix.ENOENT
 		}
 		return d.Cause
+	}
+	if a.replay == nil && (a.Op == foldermsg.Append || a.Op >= foldermsg.Write && a.File.Held) { // any other change of another file is a conflict
+		a.regain(a.File)
+	} else if a.replay == nil && a.Op == foldermsg.SetAttributes && a.Sets != 0 && a.regain(a.File) {
+		defer a.handles.drop(a.File.Handle) // a later write by the old name must not follow it
+	}
+	if err := a.guardMode(); err != nil {
+		return err
 	}
 	switch a.Op {
 	case foldermsg.Create, foldermsg.Remove, foldermsg.Link, foldermsg.Rename, foldermsg.Exchange:

@@ -72,7 +72,8 @@ func TestAnAppendThatWasCutShortIsFinished(t *testing.T) {
 	g := serving(t, "echo one >log")
 	c := writing(foldermsg.Append, g.target("log"), 4, "second\n")
 	g.succeed(c)
-	g.host("truncate -s 7 log; sed -i '$d' " + g.ledgers + "/*.log")
+	g.host("truncate -s 7 log")
+	g.dieInCall(calling)
 	g.serve().succeed(c)
 	g.wantFiles("log:one log:second")
 }
@@ -169,8 +170,9 @@ func TestWritesFollowAFileThatTheHostMoves(t *testing.T) {
 func TestWhatTheHostRefusesIsKeptElsewhere(t *testing.T) {
 	g := serving(t, "echo good >product")
 	create := g.creating(strings.Repeat("x", unix.NAME_MAX+1), unix.S_IFREG|0o644)
-	kept := regexp.MustCompile(`\S*rookery-results\S*`).FindString(g.change(create).Problem)
-	g.succeed(writing(foldermsg.Write, following(create), 0, "job"))
+	problem := g.change(create).Problem
+	kept := regexp.MustCompile(`\S*rookery-results\S*`).FindString(problem)
+	expect(t, "the next change's problem", g.change(writing(foldermsg.Write, following(create), 0, "job")).Problem, problem)
 	g.refuse(&foldermsg.Change{Op: foldermsg.Rename, File: following(create), To: g.target("product")}, unix.ENAMETOOLONG)
 	expect(t, "the job's version", g.host("cat "+kept), "job")
 	g.wantFiles("product:good")
@@ -254,4 +256,36 @@ func TestAProgramThatTheHostRunsIsReplaced(t *testing.T) {
 	g.succeed(cut, writing(foldermsg.Append, following(cut), 0, "new"))
 	g.check(errors.Join(input.Close(), running.Wait()))
 	expect(t, "the file", g.host("test -x sh; ls; cat sh"), "sh\nnew")
+}
+
+func TestChangesOfACutFileDestroyNoRescuedBytes(t *testing.T) {
+	g := serving(t, ":")
+	create := g.creating("d/"+strings.Repeat("x", unix.NAME_MAX+1), unix.S_IFREG|0o644)
+	g.change(create)
+	same, cut := following(create), following(create)
+	cut.Overtaken = true
+	for _, step := range []struct {
+		change *foldermsg.Change
+		want   string // in the files that are named
+	}{
+		{writing(foldermsg.Write, same, 0, "whole"), "whole"},
+		{writing(foldermsg.Write, same, 0, "W"), "Whole"},
+		{writing(foldermsg.Write, cut, 5, "!"), "Whole!"},
+		{writing(foldermsg.Write, cut, 2, "1"), "Whole! Wh1le!"},
+		{writing(foldermsg.Write, cut, 2, "2"), "Whole! Wh2le! 1"},
+		{&foldermsg.Change{Op: foldermsg.Truncate, File: cut, Size: 3}, "Whole! Wh2 1le!"},
+		{&foldermsg.Change{Op: foldermsg.Truncate, File: cut}, "Wh2 "},
+		{writing(foldermsg.Append, same, 0, "new"), "Wh2 new"},
+		{writing(foldermsg.Write, same, 0, "N"), "Wh2 New"},
+		{&foldermsg.Change{Op: foldermsg.Link, File: cut, To: foldermsg.Target{Path: "other"}}, "Wh2 New"},
+		{&foldermsg.Change{Op: foldermsg.Punch, File: same, Offset: 1, Size: 1}, "New N\x00w"},
+	} {
+		problem := g.change(step.change).Problem
+		var contents []string
+		for _, name := range regexp.MustCompile(`\S*rookery-results[^\s,]*`).FindAllString(problem, -1) {
+			contents = append(contents, g.host("cat "+name))
+		}
+		expect(t, "the rescued files", strings.Join(contents, " "), step.want)
+		expect(t, "one is called the job's version", strings.Contains(problem, "the job's version is"), len(contents) == 1)
+	}
 }

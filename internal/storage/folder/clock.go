@@ -6,12 +6,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/fs/foldermsg"
 )
 
 // A clock turns this machine's times into the chip's, and back.
 type clock struct {
-	// offset is how far this machine is ahead.
-	offset int64
+	// offset is how far this machine is taken to be ahead, and least how far it is known to be.
+	offset, least int64
+	// shift moves the atimes and mtimes of files. It is the offset, or an earlier and lower one that a running job has seen.
+	shift foldermsg.Shift
 	// skew is how far Config.Now is ahead of the real clock, which it is only under `rookery fault skew`.
 	skew time.Duration
 }
@@ -19,8 +22,12 @@ type clock struct {
 // now is Config.Now, which may be slow, by the skew that that last had.
 func (s *server) now() time.Time { return time.Now().Add(s.clock.skew) }
 
-func (c clock) toChip(t int64) int64 { return shifted(t, -c.offset) }
-func (c clock) toHost(t int64) int64 { return shifted(t, c.offset) }
+func (c clock) toChip(t int64) int64 { return shifted(t, -int64(c.shift)) }
+func (c clock) toHost(t int64) int64 { return shifted(t, int64(c.shift)) }
+
+// A moment, such as a ctime, tells whether the host or a job has acted first.
+func (c clock) momentToChip(t int64) int64 { return shifted(t, -c.offset) }
+func (c clock) momentToHost(t int64) int64 { return shifted(t, c.offset) }
 
 // shifted leaves a time alone if the sum would overflow, or if it stands for one that does not fit.
 func shifted(t, by int64) int64 {
@@ -34,27 +41,30 @@ func shifted(t, by int64) int64 {
 // awaitFileClock makes up for a chip that is ahead by less. One that is behind by less can only cause a needless rebuild.
 const clockSlack = int64(200 * time.Millisecond)
 
-// measure takes a reading of the chip's clock that was made between two moments, and reports whether the offset has changed.
+// measure takes a reading of the chip's clock that was made between two moments.
 // It prefers no offset, and then the one that it had. A new one errs on the high side, so that what a job writes is never
 // dated before an earlier edit on the host. awaitFileClock covers the other side.
-func (c *clock) measure(date int64, asked, answered time.Time) (changed bool) {
+func (c *clock) measure(date int64, asked, answered time.Time) {
 	least, most := asked.UnixNano()-date, answered.UnixNano()-date
 	fits := func(offset int64) bool { return least-clockSlack <= offset && offset <= most+clockSlack }
-	before := c.offset
-	if fits(0) {
+	if c.least = least; fits(0) {
 		c.offset = 0
 	} else if !fits(c.offset) || c.offset < least { // one that is too low would date a fresh edit in the future
 		c.offset = most
 	}
-	return c.offset != before
 }
 
 // mostAhead is how far ahead of this machine's clock a time can be, and still be taken for the chip's present.
-const mostAhead = 500 * time.Millisecond
+// A slow comparison of the clocks adds its doubt, up to mostDoubt.
+const mostAhead, mostDoubt = 500 * time.Millisecond, 10 * time.Second
+
+func (c clock) mayBePresent(ahead time.Duration) bool {
+	return ahead < mostAhead+min(max(0, time.Duration(int64(c.shift)-c.least)), mostDoubt)
+}
 
 // awaitFileClock returns when Linux dates files after a time. It dates them by a clock that lags by up to a tick.
 func awaitFileClock(after int64) {
-	for deadline := time.Now().Add(2 * mostAhead); time.Now().Before(deadline); time.Sleep(500 * time.Microsecond) {
+	for deadline := time.Now().Add(2*mostAhead + mostDoubt); time.Now().Before(deadline); time.Sleep(500 * time.Microsecond) {
 		var now unix.Timespec
 		err := unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now)
 		if err != nil || now.Nano() > after {

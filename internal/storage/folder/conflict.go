@@ -156,7 +156,7 @@ func (a *attempt) keepHostVersion(p place) error {
 		if err := a.record(); err != nil {
 			return err
 		}
-		err := renameToFreeName(p.dir.fd, p.name, p.dir.fd, name)
+		err := renameToFreeName(plainCall, p.dir.fd, p.name, p.dir.fd, name)
 		if err == nil {
 			if a.blind {
 				a.suspects = append(a.suspects, c)
@@ -236,7 +236,7 @@ func (a *attempt) locateAnew(name string) (place, error) {
 		err = a.record()
 	}
 	if err == nil {
-		err = makeNode(p.dir.fd, p.name, unix.S_IFDIR|0o700, "") // its mode is not known, and may have been this
+		err = makeNode(plainCall, p.dir.fd, p.name, unix.S_IFDIR|0o700, "") // its mode is not known, and may have been this
 	}
 	if err != nil {
 		return place{}, err

@@ -39,8 +39,10 @@ func (s *server) ageReported(ctx context.Context) error {
 	if time.Since(h.agedAt) < reportedFor {
 		return nil
 	}
+	h.generations.age()
 	h.reported.age()
-	if h.agedAt = time.Now(); len(h.reported.older) == 0 {
+	h.footholds.age()
+	if h.agedAt = time.Now(); len(h.older)+len(h.reported.older)+len(h.footholds.older) == 0 {
 		return nil
 	}
 	return s.askDate(ctx, nil)
@@ -58,6 +60,16 @@ func (s *server) findOpened(t foldermsg.Target) (file, event, error) {
 	return f, event{}, err
 }
 
+// placeOfHeld is for a link to a file that has left the folder. Its dir is that file, and it has no name.
+func (s *server) placeOfHeld(t foldermsg.Target) (place, error) {
+	f, _, err := s.find(t)
+	if err == unix.ESTALE || err == nil && f.links == 0 {
+		f.close()
+		return place{}, unix.ENOENT
+	}
+	return place{dir: f, found: f.status}, err
+}
+
 // reportNameless tells of the changes and the users of the held files that no Listing tells of.
 func (s *server) reportNameless(ctx context.Context) error {
 	for handle, held := range s.handles.open {
@@ -65,6 +77,9 @@ func (s *server) reportNameless(ctx context.Context) error {
 			continue
 		}
 		st, err := s.systems.stat(held.fd, "")
+		if err == nil && st.version == held.version { // so a whole round of looks has met it
+			held.known = st.version
+		}
 		if err != nil || st.version == held.version && st.links > 0 && !held.nameless {
 			continue
 		}

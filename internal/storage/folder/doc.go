@@ -10,7 +10,8 @@
 //
 // Three rules hold everywhere:
 //
-//   - A file is reached only from the descriptor of the folder's top, one name at a time, and no link is followed (place.go).
+//   - A file is reached only from the descriptor of the folder's top, or of a directory that a job has entered there,
+//     one name at a time, and no link is followed (place.go).
 //   - A call that fails is an error. It never shows that a file is absent, or has changed.
 //   - What Rookery itself trusts is out of every job's reach (guard.go).
 package folder

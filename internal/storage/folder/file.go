@@ -25,6 +25,8 @@ type status struct {
 	immutable             bool
 	mount                 uint64 // through which it was reached
 	device                uint64 // as Linux numbers it now. The one in id may be from before a reboot
+	// born is set by systems.stat.
+	born foldermsg.Born
 }
 
 func (st status) inode() inode    { return inode{st.device, st.id.Inode} }
@@ -37,8 +39,8 @@ func (st status) isRegular() bool { return st.kind() == unix.S_IFREG }
 func (st status) isSymlink() bool { return st.kind() == unix.S_IFLNK }
 func (st status) isDevice() bool  { return st.kind() == unix.S_IFCHR || st.kind() == unix.S_IFBLK }
 
-// statAt follows no link, and goes past the cache of a network file system. The name "" is dir itself, of any type.
-func statAt(dir int, name string) (status, error) {
+// statx follows no link, and goes past the cache of a network file system. The name "" is dir itself, of any type.
+func statx(dir int, name string) (status, error) {
 	const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_EMPTY_PATH | unix.AT_STATX_FORCE_SYNC
 	var x unix.Statx_t
 	err := retry(func() error {
@@ -77,6 +79,8 @@ type system struct {
 	keepsModes bool // with their sticky bits
 	// layered says that a file gets a new time of birth when it is first changed.
 	layered bool
+	// plainIDs says that the chip knows its directories with no stand-in for a time of birth, as 0.2.0 did.
+	plainIDs bool
 	// mayFollowLinks says that dating a symbolic link may date what it leads to, as on sshfs.
 	mayFollowLinks bool
 }
@@ -84,7 +88,7 @@ type system struct {
 // systems has the file systems that have been met, by device.
 type systems map[uint64]system
 
-// stat is statAt, with an id that lasts as long as the file does.
+// stat is statAt, with an id that lasts as long as the file does. Where times of birth do not, a directory's has a negative stand-in.
 func (all systems) stat(dir int, name string) (status, error) {
 	st, err := statAt(dir, name)
 	if err != nil {
@@ -106,7 +110,17 @@ func (all systems) stat(dir int, name string) (status, error) {
 	}
 	st.id.Device = on.number
 	if on.layered {
+		if st.isDir() && st.links > 1 { // overlayfs counts one link for a directory that has been copied up
+			st.born = foldermsg.Born(st.id.Birth)
+		}
 		st.id.Birth = 0
+	}
+	if st.id.Birth == 0 && st.isDir() && !on.plainIDs {
+		sum, err := on.handleSum(dir, name)
+		if err != nil {
+			return status{}, err
+		}
+		st.id.Birth = -int64(sum)
 	}
 	return st, nil
 }
@@ -115,15 +129,16 @@ func (all systems) of(st status) system { return all[st.device] }
 
 // isSameAcrossBoots reports whether two ids are of one file. A reboot may give its disk another number.
 func isSameAcrossBoots(a, b foldermsg.FileID) bool {
-	return a == b || a.Inode == b.Inode && a.Birth == b.Birth && a.Birth != 0
+	return a == b || a.Inode == b.Inode && a.Birth == b.Birth && a.Birth > 0
 }
 
 // keepNumber has the files of a folder keep the ids that the chip knows, if its top had another in an earlier boot.
 // The top's file system must be the only one that has been met.
 func (all systems) keepNumber(top *file, was foldermsg.FileID) {
-	if top.exists() && isSameAcrossBoots(top.id, was) {
+	plain := top.id.Birth < 0 && was == foldermsg.FileID{Device: top.id.Device, Inode: top.id.Inode}
+	if top.exists() && (plain || isSameAcrossBoots(top.id, was)) {
 		on := all[top.device]
-		on.number, top.id = was.Device, was
+		on.number, on.plainIDs, top.id = was.Device, plain, was
 		all[top.device] = on
 	}
 }
@@ -228,7 +243,7 @@ func (f file) sum() (image.Hash, error) {
 	return h, err
 }
 
-func (f file) chmod(perm uint32) error {
+func (f file) chmodLocked(perm uint32) error {
 	if f.isSymlink() {
 		return unix.EOPNOTSUPP
 	}

@@ -24,9 +24,11 @@ const patience = time.Minute
 type pipe struct{ toServer, toGateway chan any }
 
 func (p pipe) Send(_ context.Context, message any) error {
-	if _, asks := message.(foldermsg.AskDate); asks {
+	switch message.(type) {
+	case foldermsg.AskDate:
 		p.toServer <- foldermsg.Date{}
-	} else if _, offers := message.(foldermsg.Serve); !offers {
+	case foldermsg.Serve, foldermsg.Viewed, foldermsg.Shifted:
+	default:
 		p.toGateway <- message
 	}
 	return nil
@@ -36,7 +38,7 @@ func (p pipe) Close() error { return nil }
 
 type skewedPipe struct {
 	pipe
-	skew time.Duration
+	skew, dateDelay time.Duration
 }
 
 func (p skewedPipe) Receive(ctx context.Context) (any, error) {
@@ -44,8 +46,10 @@ func (p skewedPipe) Receive(ctx context.Context) (any, error) {
 	case message := <-p.toServer:
 		switch m := message.(type) {
 		case foldermsg.Date:
+			defer time.Sleep(p.dateDelay)
 			return foldermsg.Date{Now: time.Now().Add(p.skew).UnixNano()}, nil
 		case foldermsg.Serving:
+			defer time.Sleep(p.dateDelay)
 			m.Date = time.Now().Add(p.skew).UnixNano()
 			return m, nil
 		}
@@ -87,6 +91,7 @@ type gateway struct {
 	known        foldermsg.Folder // as the chip knows it already, or zero
 	// skew is that of the chip's clock, and ownSkew that of the server's.
 	skew, ownSkew time.Duration
+	dateDelay     time.Duration // for which a reading of the chip's clock is on its way
 	ahead         bool
 	wrap          func(Contents) Contents // or nil
 
@@ -117,7 +122,7 @@ func (g *gateway) serve() *gateway {
 	g.pipe, g.reports = pipe{make(chan any, 1024), make(chan any, 1<<16)}, NewReports()
 	g.toServer <- foldermsg.Serving{Journal: 7, Term: g.term, SameLedgers: g.sameLedgers, Sent: g.number}
 	links := make(chan Link, 1)
-	links <- skewedPipe{g.pipe, g.skew}
+	links <- skewedPipe{g.pipe, g.skew, g.dateDelay}
 	var contents Contents = testContents{store.ForFolders{Store: g.store, Unsynced: true}}
 	if g.wrap != nil {
 		contents = g.wrap(contents)

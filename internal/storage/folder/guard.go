@@ -1,7 +1,10 @@
 package folder
 
 import (
+	"encoding/gob"
+	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -33,7 +36,7 @@ type dirID struct {
 	Birth int64
 }
 
-func (st status) dirID() dirID { return dirID{st.inode(), st.id.Birth} }
+func (st status) dirID() dirID { return dirID{st.inode(), max(st.id.Birth, 0)} }
 
 // A Name is an entry of a directory. It stays the same when the directory is moved, or the file is replaced.
 type Name struct {
@@ -54,6 +57,24 @@ type Limits struct {
 // Add adds others.
 func (l *Limits) Add(more Limits) {
 	*l = Limits{slices.Concat(l.Hidden, more.Hidden), slices.Concat(l.Fixed, more.Fixed), slices.Concat(l.Private, more.Private)}
+}
+
+// Packed is the form in which they go by way of the chip.
+func (l Limits) Packed() string {
+	var packed strings.Builder
+	_ = gob.NewEncoder(&packed).Encode(l) // it cannot fail
+	return packed.String()
+}
+
+func (s *server) takeGuard(m foldermsg.Guard) error {
+	s.jobsLimits = make([]Limits, len(m.Limits))
+	for i, packed := range m.Limits {
+		if err := gob.NewDecoder(strings.NewReader(packed)).Decode(&s.jobsLimits[i]); err != nil {
+			return fmt.Errorf("reading the limits of a job: %w", err)
+		}
+	}
+	s.renewGuard()
+	return nil
 }
 
 // Hide hides what a path leads to, and protects the way to it.
@@ -190,8 +211,7 @@ func (g *guard) checkNew(d file, name string) error {
 
 // checkMode fails if a directory must not have a mode.
 func (g *guard) checkMode(st status, mode uint32) error {
-	gained, lost := mode&^st.mode, st.mode&^mode
-	if g.private[st.dirID()] && (gained&0o022 != 0 || lost&(unix.S_ISVTX|0o100) != 0) {
+	if g.private[st.dirID()] && foldermsg.Exposes(st.mode, mode) {
 		return errExposed
 	}
 	return nil

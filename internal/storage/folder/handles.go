@@ -19,7 +19,7 @@ var descriptorLimit = sync.OnceValue(func() int {
 func descriptorShare() int { return max(4, min(descriptorLimit()/32, 1024)) }
 
 // handles keeps descriptors of the files that were lately written, so that later writes follow a file that the host moves.
-// Those that guests have open are kept apart, and do not age.
+// They age by number, and by time as reported does. Those that guests have open are kept apart, and do not age.
 type handles struct {
 	generations[foldermsg.Handle]
 	open map[foldermsg.Handle]*heldFile
@@ -30,6 +30,8 @@ type handles struct {
 	// These are as in departed.go.
 	reported generations[foldermsg.FileID]
 	agedAt   time.Time
+	// footholds age with reported.
+	footholds generations[foldermsg.FileID]
 }
 
 // A heldFile is one that a guest has open.
@@ -41,6 +43,8 @@ type heldFile struct {
 	version           foldermsg.Version
 	nameless, removed bool
 	users             foldermsg.Users
+	// known is the last version that the chip is sure to have been told of.
+	known foldermsg.Version
 }
 
 func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {
@@ -50,12 +54,24 @@ func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {
 	return h.generations.get(handle)
 }
 
+// dropUnlinked gives a new job the room of what was lately written, and has been closed and removed since.
+func (h *handles) dropUnlinked() {
+	for _, generation := range []map[foldermsg.Handle]int{h.newer, h.older} {
+		for handle, fd := range generation {
+			if st, err := statx(fd, ""); err == nil && st.links == 0 && h.open[handle] == nil {
+				h.drop(handle)
+			}
+		}
+	}
+}
+
 func (h *handles) close() {
 	for handle := range h.open {
 		h.release(handle)
 	}
 	h.generations.close()
 	h.reported.close()
+	h.footholds.close()
 	h.sought = nil
 }
 

@@ -22,6 +22,9 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		s.dropLocks(isInherited)
 	}
 	for _, handle := range m.Closed {
+		if held := s.handles.open[handle]; held != nil && !held.regular {
+			s.keepFoothold(held.fd, ".")
+		}
 		s.handles.release(handle)
 	}
 	answer := foldermsg.Held{Question: m.Question}
@@ -34,6 +37,9 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		if err == nil {
 			err = s.handles.hold(target.Handle, f, slices.Contains(m.Mapped, target.Handle))
 			f.close()
+		}
+		if err == nil && s.isTold(name, f.status) {
+			s.handles.open[target.Handle].known = f.version
 		}
 		if _, diverted := s.ledger.diverted[target.Handle]; err != nil && !diverted { // the chip's version of that is not in the folder
 			answer.Unheld = append(answer.Unheld, foldermsg.Unheld{File: target.Handle, Errno: errnoOf(err)})

@@ -21,8 +21,8 @@ import (
 
 // A ledger records which changes have been made, so that a server which follows one that was lost makes each only once.
 //
-// It is two files. JOURNAL.term has the Term of the latest server, and is locked while a change is made. JOURNAL.log has one
-// record in JSON on each line. A ledger with no files serves a chip that ends with this process.
+// It is two files. JOURNAL.term has the Term of the latest server and a receipt, and is locked while a change is made. JOURNAL.log
+// has one record in JSON on each line. A ledger with no files serves a chip that ends with this process.
 type ledger struct {
 	journal, term uint64
 	stem          string // of the files' paths
@@ -50,6 +50,8 @@ type ledgerHead struct {
 	Synced uint64
 	// BlindThrough is the last change that may have been made although the ledger has no record of it.
 	BlindThrough uint64
+	// Narrow is zero unless its change has been begun, and has no Result.
+	Narrow narrowMode `json:",omitzero"`
 }
 
 // An intent is what a server found just before it changed the host.
@@ -66,6 +68,8 @@ type intent struct {
 	// Witness is as in witness.go. Winner is who has made the change, if its effect is there.
 	Witness testimony `json:",omitempty"`
 	Winner  winner    `json:",omitempty"`
+	// Appended is how much of an Append has been made, at least. It is exact unless the Winner is eitherWon.
+	Appended int `json:",omitempty"`
 	// Users are those of the file that was about to lose its last name.
 	Users foldermsg.Users `json:",omitempty"`
 }
@@ -77,6 +81,8 @@ type record struct {
 	Results  []foldermsg.Result                   `json:",omitempty"`
 	Left     map[foldermsg.Handle]foldermsg.State `json:",omitempty"`
 	Diverted map[foldermsg.Handle]diversion       `json:",omitempty"`
+	// Afresh is a file whose earlier diversion has ended.
+	Afresh foldermsg.Handle `json:",omitempty"`
 }
 
 // errReplaced says that the chip has given the folder to another server.
@@ -103,7 +109,7 @@ func (s *server) ledgersID() foldermsg.FileID {
 // openLedger takes over the ledger of a journal in a folder, after which no earlier server makes any change.
 func openLedger(ctx context.Context, dir string, m foldermsg.Serving) (l *ledger, err error) {
 	l = newLedger(m.Journal)
-	l.term, l.stem = m.Term, filepath.Join(dir, fmt.Sprintf("%016x", m.Journal))
+	l.term, l.stem = m.Term, ledgerStem(dir, m.Journal)
 	err = l.openTerm(ctx)
 	if err == nil {
 		err = l.takeOver(m)
@@ -134,10 +140,11 @@ func (l *ledger) openTerm(ctx context.Context) (err error) {
 	}
 }
 
-func (l *ledger) takeOver(m foldermsg.Serving) error {
-	if _, err := l.termFile.WriteAt(binary.LittleEndian.AppendUint64(nil, m.Term), 0); err != nil {
-		return err
-	}
+func ledgerStem(dir string, journal uint64) string {
+	return filepath.Join(dir, fmt.Sprintf("%016x", journal))
+}
+
+func (l *ledger) load() error {
 	text, err := os.ReadFile(l.stem + ".log")
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -148,6 +155,16 @@ func (l *ledger) takeOver(m foldermsg.Serving) error {
 			break
 		}
 		l.apply(r)
+	}
+	return nil
+}
+
+func (l *ledger) takeOver(m foldermsg.Serving) error {
+	if _, err := l.termFile.WriteAt(binary.LittleEndian.AppendUint64(nil, m.Term), 0); err != nil {
+		return err
+	}
+	if err := l.load(); err != nil {
+		return err
 	}
 	if l.Boot != self().boot { // a record may have reached the disk without its change
 		l.distrust()
@@ -160,6 +177,9 @@ func (l *ledger) takeOver(m foldermsg.Serving) error {
 	maps.DeleteFunc(l.results, func(number uint64, _ foldermsg.Result) bool { return number <= m.Synced || number > m.Sent })
 	if l.intent != nil && l.intent.Number > m.Sent {
 		l.intent = nil
+	}
+	if l.Narrow.Number > m.Sent {
+		l.Narrow = narrowMode{}
 	}
 	l.Boot, l.Term, l.Synced = self().boot, m.Term, min(l.Synced, m.Sent)
 	if st, err := statAt(int(l.termFile.Fd()), ""); err == nil {
@@ -178,7 +198,7 @@ func (l *ledger) takeOver(m foldermsg.Serving) error {
 // distrust forgets the changes that have not been synced.
 func (l *ledger) distrust() {
 	maps.DeleteFunc(l.results, func(number uint64, _ foldermsg.Result) bool { return number > l.Synced })
-	l.intent = nil
+	l.intent, l.Narrow = nil, narrowMode{}
 }
 
 func (l *ledger) apply(r record) {
@@ -190,6 +210,9 @@ func (l *ledger) apply(r record) {
 		if l.begun(result.Number) != nil {
 			l.intent = nil
 		}
+		if l.Narrow.Number == result.Number {
+			l.Narrow = narrowMode{}
+		}
 	}
 	if r.Intent != nil {
 		l.intent = r.Intent
@@ -200,6 +223,7 @@ func (l *ledger) apply(r record) {
 			delete(l.left, handle)
 		}
 	}
+	delete(l.diverted, r.Afresh)
 	maps.Copy(l.diverted, r.Diverted)
 }
 
@@ -247,8 +271,13 @@ func (l *ledger) add(r record) error {
 		err = l.compact()
 	}
 	if err != nil {
-		l.failure = fmt.Errorf("recording the job's changes: %w", err)
+		return l.fail(err)
 	}
+	return nil
+}
+
+func (l *ledger) fail(err error) error {
+	l.failure = fmt.Errorf("recording the job's changes: %w", err)
 	return l.failure
 }
 
@@ -271,6 +300,8 @@ func (l *ledger) finish(c foldermsg.Change, result foldermsg.Result) error {
 	}
 	if d, diverted := l.diverted[c.File.Handle]; diverted {
 		r.Diverted = map[foldermsg.Handle]diversion{c.File.Handle: d}
+	} else if c.Afresh {
+		r.Afresh = c.File.Handle
 	}
 	return l.add(r)
 }

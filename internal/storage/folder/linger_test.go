@@ -20,7 +20,7 @@ func TestOnlyTheLastFoldersLinger(t *testing.T) {
 			for _, m := range []any{foldermsg.Serving{Journal: 7, Term: 1}, foldermsg.Idle{}} {
 				link.toServer <- m
 			}
-			return skewedPipe{link, 0}, nil
+			return skewedPipe{link, 0, 0}, nil
 		},
 	})
 	defer pool.Close()

@@ -45,6 +45,7 @@ func (s *server) unwatchedFiles(most int) (looks []look) {
 		for name := range d.unwatched {
 			if names = append(names, name); err == nil && s.watcher.addFile(dir.fd, event{d.id, name}) {
 				delete(d.unwatched, name)
+				s.seekEarlierWriter(dir, event{d.id, name})
 			}
 			if most--; most == 0 {
 				break
@@ -54,6 +55,16 @@ func (s *server) unwatchedFiles(most int) (looks []look) {
 		looks = append(looks, look{d, scope{names: names}})
 	}
 	return looks
+}
+
+// seekEarlierWriter has a file looked at again and again if a program may have mapped it before its directory was watched.
+// A fetch finds that out by itself.
+func (s *server) seekEarlierWriter(dir file, at event) {
+	f, err := s.systems.open(dir.fd, at.name)
+	if err == nil && f.isRegular() && f.size() > 0 && s.copies[f.id] == (fileCopy{}) && hasOtherWriter(f) {
+		s.watcher.noteWriter(at)
+	}
+	f.close()
 }
 
 // addFile watches the file at a name of an open directory, and reports whether it could. A look at the name must follow.

@@ -26,7 +26,7 @@ type directory struct {
 	asked map[string]bool
 	// linked has the names of its files that have other names, through which they can change with no event here.
 	linked map[string]bool
-	// unwatched has those of its other regular files that have no watch of their own: see links.go.
+	// unwatched has those of its other files that have no watch of their own: see links.go.
 	unwatched map[string]bool
 	// subdirs has the names of its directories. Their times change with no event here.
 	subdirs map[string]bool
@@ -51,7 +51,8 @@ func (s *server) summarize(st status) summary {
 	return summary{s.chipID(st), s.versionOf(st), st.mode, st.links}
 }
 
-func (s summary) isSingle() bool { return s.mode&unix.S_IFMT == unix.S_IFREG && s.links == 1 }
+func (s summary) isSingle() bool { return s.mode&unix.S_IFMT != unix.S_IFDIR && s.links == 1 }
+func (s summary) isLinked() bool { return s.mode&unix.S_IFMT != unix.S_IFDIR && s.links > 1 }
 
 func summaryOf(st foldermsg.Stat) summary { return summary{st.ID, st.Version, st.Mode, st.Links} }
 
@@ -70,18 +71,18 @@ func (s *server) track(dir file, path string) *directory {
 	return d
 }
 
-// relocate notes where a directory is now, and so all that are below it.
+// relocate notes where a directory is now, and so all that are below it. What has been told may have a cycle, so it goes by
+// the old paths, which only get longer.
 func (s *server) relocate(d *directory, to string) {
 	if d.path == to {
 		return
 	}
-	from := d.path
-	d.path = to
 	for name, told := range d.told {
-		if below := s.dirs[told.id]; below != nil && below.path == from+"/"+name {
+		if below := s.dirs[told.id]; below != nil && below.path == d.path+"/"+name {
 			s.relocate(below, to+"/"+name)
 		}
 	}
+	d.path = to
 }
 
 // remember notes what the chip takes to be at a name.
@@ -95,7 +96,7 @@ func (s *server) remember(d *directory, name string, told summary) {
 	if told.mode&unix.S_IFMT == unix.S_IFDIR {
 		d.subdirs[name] = true
 	}
-	if told.mode&unix.S_IFMT == unix.S_IFREG && told.links > 1 {
+	if told.isLinked() {
 		d.linked[name], s.linking[d] = true, true
 	} else if below := s.dirs[told.id]; below != nil && told.id != s.folder.Top {
 		s.relocate(below, path.Join(d.path, name))
@@ -137,15 +138,24 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	listing, err := s.compare(d, dir, scope{names: m.Names, all: m.Whole || len(m.Names) > 0, rereadUpTo: anySize})
 	if err != nil {
 		d.whole = d.whole && err != unix.EACCES // from now on the chip asks for single names
-		return s.send(ctx, foldermsg.Listing{Question: m.Question, Dir: m.Dir, Errno: errnoOf(err)})
+		refusal := foldermsg.Listing{Question: m.Question, Dir: m.Dir, Errno: errnoOf(err)}
+		if err == unix.EACCES && m.Names == nil {
+			refusal.Entries, err = s.bareNames(dir)
+			refusal.Whole = err == nil
+		}
+		return s.sendListing(ctx, refusal)
 	}
 	if listing.Whole {
 		s.noteListed(d)
 	}
 	listing.Question = m.Question
 	s.addPrograms(listing)
-	s.addSmallContents(ctx, []foldermsg.Listing{listing})
-	return cmp.Or(s.noteRestless(ctx), s.sendListing(ctx, listing))
+	listings := []foldermsg.Listing{listing}
+	s.addSmallContents(ctx, listings)
+	err = s.noteRestless(ctx)
+	s.inheritUnclosed(dir, listing, m.Unclosed)
+	s.addStories(listings)
+	return cmp.Or(err, s.sendListings(ctx, listings))
 }
 
 // openKnown is openDir, and fails with ESTALE if the path leads to another directory.

@@ -38,6 +38,8 @@ type keptLock struct {
 	Flocked, Ranged, Writable bool
 	Flock                     int16
 	Ranges                    []foldermsg.Range
+	// Removed says that it is no lock, but one of server.removed.
+	Removed bool
 
 	fds []int
 }
@@ -86,16 +88,17 @@ func (k *Locker) takeIn(text, control []byte) {
 	var locks []keptLock
 	_ = json.Unmarshal(text, &locks) // or else there are none
 	for _, l := range locks {
-		count := len(slices.DeleteFunc([]bool{l.Flocked, l.Ranged}, func(has bool) bool { return !has }))
+		count := len(slices.DeleteFunc([]bool{l.Flocked, l.Ranged, l.Removed}, func(has bool) bool { return !has }))
 		if count > len(fds) {
 			break
 		}
 		l.fds, fds = fds[:count], fds[count:]
 		k.locks[l.Folder] = append(slices.DeleteFunc(k.locks[l.Folder], func(old keptLock) bool {
-			if old.Handle == l.Handle {
+			same := old.Handle == l.Handle && old.Removed == l.Removed
+			if same {
 				closeAll(old.fds)
 			}
-			return old.Handle == l.Handle
+			return same
 		}), l)
 		k.unclaimed[l.Folder] = true
 	}
@@ -172,6 +175,11 @@ func (s *server) saveLocks() {
 			closeAll(kept.fds)
 		}
 	}
+	for handle, fd := range s.removed {
+		if fd, err := duplicate(fd); err == nil {
+			locks = append(locks, keptLock{Folder: s.folder, Journal: s.locksJournal, Handle: handle, Removed: true, fds: []int{fd}})
+		}
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.replace(s.folder, locks)
@@ -187,6 +195,10 @@ func (s *server) claimLocks() {
 	defer k.mu.Unlock()
 	delete(k.unclaimed, s.folder)
 	for _, kept := range k.locks[s.folder] {
+		if s.locksJournal = kept.Journal; kept.Removed {
+			s.keepRemoved(kept.Handle, kept.fds[0])
+			continue
+		}
 		var files []*os.File
 		for _, fd := range kept.fds {
 			if fd, err := duplicate(fd); err == nil {
@@ -203,7 +215,7 @@ func (s *server) claimLocks() {
 		if kept.Ranged {
 			l.ranged, l.shared = files[len(files)-1], true // there is no telling any more
 		}
-		s.locks[kept.Handle], s.locksJournal = l, kept.Journal
+		s.locks[kept.Handle] = l
 	}
 }
 
@@ -211,6 +223,10 @@ func (s *server) claimLocks() {
 func (s *server) offerLocks(ctx context.Context, journal uint64) error {
 	if journal != s.locksJournal {
 		s.dropLocks(anyLock)
+		s.dropAllRemoved()
+	}
+	if err := s.holdRemoved(ctx); err != nil {
+		return err
 	}
 	s.awaitOthersLocks(ctx)
 	if s.locksJournal, s.locksTerm = journal, s.ledger.term; len(s.locks) == 0 {
@@ -246,4 +262,5 @@ func (s *server) endLocks() {
 	}
 	s.pool.mu.Unlock()
 	s.dropLocks(anyLock)
+	s.dropAllRemoved()
 }

@@ -141,6 +141,9 @@ func (l *lockedFile) openRanged(f file, writable bool) error {
 
 // reopenAny opens a file in the first of some ways that it allows.
 func reopenAny(f file, ways ...int) (open *os.File, err error) {
+	if f.isDir() {
+		return reopenAsOwner(f, unix.O_RDONLY)
+	}
 	for _, flags := range ways {
 		open, err = f.reopen(flags)
 		if err != unix.EACCES && err != unix.EPERM && err != unix.EROFS && err != unix.EISDIR && err != unix.ETXTBSY {

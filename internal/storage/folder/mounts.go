@@ -1,6 +1,10 @@
 package folder
 
 import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -9,40 +13,55 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/image"
 )
 
 const mountinfo = "/proc/self/mountinfo"
 
 // A mountTable follows the mounts beneath a folder's top, of which inotify says nothing.
 type mountTable struct {
-	fd      int // of mountinfo, or -1
+	info    *os.File // or nil
 	current bool
 	beneath []mount
 	// repeats has the mounts of file systems that an earlier one has too.
 	repeats map[uint64]bool
+	view    foldermsg.View
 }
 
 type mount struct {
-	id           uint64
-	device, path string
+	id, parent uint64
+	// path is from the folder's top, and root from that of the file system.
+	device, root, path string
+	readOnly           bool
 }
 
-// newMountTable keeps its descriptor from Go's poller, which would use up the news of a change.
-func newMountTable() *mountTable {
-	fd, _ := unix.Open(mountinfo, unix.O_RDONLY|unix.O_CLOEXEC, 0) // or else it is read each time
-	return &mountTable{fd: fd}
+// OpenMounts returns what tells another process of this one's mounts, and keeps them, or nil. It is kept from Go's poller, which would use up the news of a change.
+func OpenMounts() *os.File {
+	fd, _ := unix.Open(mountinfo, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return os.NewFile(uintptr(fd), mountinfo)
 }
 
-func (t *mountTable) close() { unix.Close(t.fd) }
+// newMountTable takes over some process's OpenMounts. nil stands for this one's.
+func newMountTable(info *os.File) *mountTable {
+	if info == nil {
+		info = OpenMounts()
+	}
+	return &mountTable{info: info}
+}
+
+func (t *mountTable) close() { t.info.Close() }
 
 // update reports whether the mounts beneath a directory may have changed since the last call.
 func (t *mountTable) update(top file) bool {
-	ready, err := unix.Poll([]unix.PollFd{{Fd: int32(t.fd), Events: unix.POLLPRI}}, 0)
-	if t.current && t.fd >= 0 && ready == 0 && err == nil {
+	ready, err := unix.Poll([]unix.PollFd{{Fd: int32(t.info.Fd()), Events: unix.POLLPRI}}, 0)
+	if t.current && ready == 0 && err == nil {
 		return false
 	}
-	now, err := mountsBeneath(top)
-	if t.current = err == nil; err != nil || slices.Equal(now, t.beneath) {
+	own, now, err := t.read(top)
+	if t.current = err == nil; err != nil {
+		return false
+	}
+	if t.view = viewOf(top, own, now); slices.Equal(now, t.beneath) {
 		return false
 	}
 	t.beneath, t.repeats = now, map[uint64]bool{}
@@ -55,25 +74,64 @@ func (t *mountTable) update(top file) bool {
 
 var mountinfoEscapes = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
 
-func mountsBeneath(top file) (mounts []mount, _ error) {
+func (t *mountTable) read(top file) (own mount, beneath []mount, _ error) {
 	path, err := os.Readlink(pathOf(top.fd))
 	if err != nil {
-		return nil, err
+		return own, nil, err
 	}
 	prefix := mountinfoEscapes.Replace(strings.TrimSuffix(path, "/")) + "/"
-	table, err := os.ReadFile(mountinfo)
+	table, err := io.ReadAll(io.NewSectionReader(t.info, 0, math.MaxInt64))
 	for line := range strings.Lines(string(table)) {
-		if fields := strings.Split(line, " "); len(fields) > 4 && strings.HasPrefix(fields[4], prefix) {
-			id, _ := strconv.ParseUint(fields[0], 10, 64) // Linux wrote it
-			mounts = append(mounts, mount{id, fields[2], fields[4]})
+		fields := strings.Split(line, " ")
+		if len(fields) <= 5 {
+			continue
+		}
+		id, _ := strconv.ParseUint(fields[0], 10, 64) // Linux wrote them
+		parent, _ := strconv.ParseUint(fields[1], 10, 64)
+		below, isBeneath := strings.CutPrefix(fields[4], prefix)
+		m := mount{id, parent, fields[2], fields[3], below, strings.HasPrefix(fields[5], "ro")}
+		if id == top.mount {
+			own = m
+		} else if isBeneath {
+			beneath = append(beneath, m)
 		}
 	}
-	return mounts, err
+	return own, beneath, err
 }
 
-// noteMounts has every directory looked at again if something has been mounted or unmounted in the folder.
+// viewOf leaves out the mounts that do not stand on the top's own, since no path from the top leads there.
+func viewOf(top file, own mount, beneath []mount) foldermsg.View {
+	var x unix.Statx_t
+	_ = unix.Statx(top.fd, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID_UNIQUE, &x) // or else the View is not known
+	readOnly, shape, rights := own.readOnly, []string{}, []string{fmt.Sprint(own.readOnly)}
+	for reached := []uint64{top.mount}; len(reached) > 0; reached = reached[1:] {
+		for _, m := range beneath {
+			if m.parent == reached[0] {
+				reached, readOnly = append(reached, m.id), readOnly && m.readOnly
+				shape, rights = append(shape, fmt.Sprintln(m.path, m.device, m.root)), append(rights, fmt.Sprintln(m.path, m.readOnly))
+			}
+		}
+	}
+	hash := func(lines []string) uint64 {
+		slices.Sort(lines)
+		sum := image.Sum(fmt.Append(nil, lines))
+		return binary.LittleEndian.Uint64(sum[:])
+	}
+	return foldermsg.View{Mount: x.Mnt_id, Shape: hash(shape), Rights: hash(rights), ReadOnly: readOnly}
+}
+
+// noteMounts has every directory looked at again if something has been mounted or unmounted in the folder, and tells the chip of that.
 func (s *server) noteMounts() {
-	if s.mounts.update(s.top) {
+	changed := s.mounts.update(s.top)
+	if was, now := s.toldView, s.mounts.view; now != was {
+		s.setView(now)
+		s.sendLater(foldermsg.Viewed{View: now})
+		if was.Mount != 0 && (was.Shape != now.Shape || was.Rights != now.Rights) {
+			changed = true
+			s.doubtAll()
+		}
+	}
+	if changed {
 		s.watcher.suspectAll()
 	}
 }

@@ -11,6 +11,15 @@ import (
 
 // changeNames makes a Create, Remove, Link, Rename or Exchange.
 func (a *attempt) changeNames() error {
+	if a.isOvertaken() {
+		a.result.File.ID = a.expected(a.File).ID
+		if a.Op == foldermsg.Exchange {
+			a.result.To.ID = a.expected(a.To).ID
+		}
+		a.syncAgain(a.Change)
+		a.recall(a.Change)
+		return nil
+	}
 	from, err := a.reach(a.File, a.Op != foldermsg.Create)
 	if err == unix.ESTALE && a.Op == foldermsg.Create && !a.Awaited {
 		from, err = a.locateAnew(a.File.Path)
@@ -33,6 +42,10 @@ func (a *attempt) changeNames() error {
 		}
 		defer to.close()
 	}
+	if err := cmp.Or(a.noteFilled(a.File, from.dir), a.noteFilled(a.To, to.dir)); err != nil {
+		return err
+	}
+	defer func() { a.filled = nil }() // they are about to be closed
 	a.intent.Found = a.stateOf(from.found)
 	switch a.Op {
 	case foldermsg.Create:
@@ -60,10 +73,30 @@ func (a *attempt) changeNames() error {
 	return nil
 }
 
+// isOvertaken reports whether an earlier server has given a name, which the host has taken away since. A regular file is made
+// again, since the job is about to write it.
+func (a *attempt) isOvertaken() bool {
+	if !a.wasWitnessed() || a.Op == foldermsg.Remove || a.Op == foldermsg.Create && a.Mode&unix.S_IFMT == unix.S_IFREG {
+		return false
+	}
+	p, err := a.locate(cmp.Or(a.To.Path, a.File.Path))
+	if err != nil {
+		return err == unix.ESTALE
+	}
+	defer p.close()
+	if a.Op == foldermsg.Create {
+		there, err := a.isCreated(p)
+		return !there && err == nil
+	}
+	return !a.isExpected(a.File, p.found)
+}
+
 // reach locates a Target. If the change is awaited, the host must be as that presumes.
 func (a *attempt) reach(t foldermsg.Target, occupied bool) (place, error) {
 	if t.Path == "." {
 		return place{}, unix.EBUSY
+	} else if t.Path == "" && a.Op == foldermsg.Link {
+		return a.placeOfHeld(t)
 	}
 	p, err := a.locate(t.Path)
 	if err != nil || !a.Awaited {
@@ -163,14 +196,14 @@ func (a *attempt) create(p place) error {
 		}
 	}
 	var f file
-	marked := there && a.winnerOf(p.found) == jobWon
+	marked := there && a.winnerOf(p.found) == jobWon && a.earlier.Marked
 	if !there {
 		mode := a.Mode &^ setID
 		if marked = a.canMark(p.dir); marked {
 			mode |= mark
 		}
 		a.unmade, a.intent.Marked, a.intent.Found = true, marked, foldermsg.State{}
-		if err := a.record(); err != nil {
+		if err := a.recordCall(); err != nil {
 			return err
 		}
 		if f, err = a.makeOpen(p, mode); err == unix.EEXIST && !a.Awaited {
@@ -239,7 +272,7 @@ func (a *attempt) isCreated(p place) (bool, error) {
 // cannot happen to a regular one.
 func (a *attempt) makeOpen(p place, mode uint32) (file, error) {
 	if mode&unix.S_IFMT != unix.S_IFREG {
-		if err := makeNode(p.dir.fd, p.name, mode, a.LinkTarget); err != nil {
+		if err := makeNode(a.call, p.dir.fd, p.name, mode, a.LinkTarget); err != nil {
 			return file{}, err
 		}
 		f, err := a.systems.open(p.dir.fd, p.name)
@@ -248,7 +281,7 @@ func (a *attempt) makeOpen(p place, mode uint32) (file, error) {
 		}
 		return f, err
 	}
-	made, err := makeRegular(p.dir.fd, p.name, mode)
+	made, err := makeRegular(a.call, p.dir.fd, p.name, mode)
 	if err != nil {
 		return file{}, err
 	}
@@ -260,24 +293,24 @@ func (a *attempt) makeOpen(p place, mode uint32) (file, error) {
 	return a.systems.adopt(fd)
 }
 
-func makeRegular(dir int, name string, mode uint32) (fd int, _ error) {
-	return openAt(dir, name, unix.O_RDONLY|unix.O_CREAT|unix.O_EXCL, mode&^unix.S_IFMT)
+func makeRegular(call caller, dir int, name string, mode uint32) (fd int, _ error) {
+	return call(unix.SYS_OPENAT, dir, name, unix.O_RDONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, int(mode&^unix.S_IFMT))
 }
 
-func makeNode(dir int, name string, mode uint32, target string) error {
-	switch perm := mode &^ unix.S_IFMT; mode & unix.S_IFMT {
+func makeNode(call caller, dir int, name string, mode uint32, target string) error {
+	switch mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		fd, err := makeRegular(dir, name, mode)
+		fd, err := makeRegular(call, dir, name, mode)
 		if err != nil {
 			return err
 		}
 		return unix.Close(fd)
 	case unix.S_IFDIR:
-		return retry(func() error { return unix.Mkdirat(dir, name, perm) })
+		return failureOf(call(unix.SYS_MKDIRAT, dir, name, int(mode&^unix.S_IFMT)))
 	case unix.S_IFLNK:
-		return retry(func() error { return unix.Symlinkat(target, dir, name) })
+		return failureOf(call(unix.SYS_SYMLINKAT, target, dir, name))
 	case unix.S_IFIFO, unix.S_IFSOCK:
-		return retry(func() error { return unix.Mknodat(dir, name, mode, 0) })
+		return failureOf(call(unix.SYS_MKNODAT, dir, name, int(mode), 0))
 	}
 	return unix.EPERM
 }
@@ -320,20 +353,15 @@ func (a *attempt) unlink(p place) error {
 	if p.found.isDir() {
 		flags = unix.AT_REMOVEDIR
 	}
-	if a.canWitness(p) {
-		a.intent.Witness = meansMade
-	}
 	return a.takeName(a.File, p, &a.result.File, func() error {
-		if a.intent.Witness == meansMade {
-			if removed, err := a.unlinkByWitness(p); removed || err != nil {
-				return err
-			}
+		if removed, err := a.unlinkByWitness(p); removed || err != nil {
+			return err
 		}
-		return unix.Unlinkat(p.dir.fd, p.name, flags)
+		return failureOf(a.call(unix.SYS_UNLINKAT, p.dir.fd, p.name, flags))
 	})
 }
 
-// takeName makes a call that takes a name from a file, if there is one. If the file has other names, it gives its new state.
+// takeName records and makes a call that takes a name from a file, if there is one. If the file has other names, it gives its new state.
 func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, call func() error) error {
 	var survivor file
 	lives := p.found.links > 1 || a.handles.open[t.Handle] != nil
@@ -343,10 +371,7 @@ func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, 
 	}
 	a.letGo(t, p.found)
 	defer a.watchUsers(t, p)()
-	if err := a.record(); err != nil {
-		return err
-	}
-	if err := retry(call); err != nil {
+	if err := call(); err != nil {
 		return err
 	}
 	a.destroyed(p.found)
@@ -388,11 +413,6 @@ func (a *attempt) link(from, to place) error {
 		a.result.File = a.arrived(a.File, to.found, false, to)
 		return nil
 	}
-	if a.wasWitnessed() { // and the host has taken the new name away since
-		a.result.File.ID = a.expected(a.File).ID
-		a.recall(a.Change)
-		return nil
-	}
 	if a.guard.own.IsTrustedName(from.name) || a.guard.own.IsTrustedName(to.name) { // it could be written under its other name
 		return errForged
 	}
@@ -406,8 +426,10 @@ func (a *attempt) link(from, to place) error {
 	}
 	wasTold := a.isTold(a.nameOf(from), from.found)
 	linked, err := a.linkByWitness(from, to)
-	if !linked && err == nil {
-		err = retry(func() error { return unix.Linkat(from.dir.fd, from.name, to.dir.fd, to.name, 0) })
+	if !linked && err == nil && from.name == "" {
+		err = failureOf(a.call(unix.SYS_LINKAT, unix.AT_FDCWD, pathOf(from.dir.fd), to.dir.fd, to.name, unix.AT_SYMLINK_FOLLOW))
+	} else if !linked && err == nil {
+		err = failureOf(a.call(unix.SYS_LINKAT, from.dir.fd, from.name, to.dir.fd, to.name, 0))
 	}
 	if err != nil {
 		return err
@@ -418,7 +440,7 @@ func (a *attempt) link(from, to place) error {
 }
 
 func (a *attempt) rename(from, to place) error {
-	if !a.Awaited && a.isExpected(a.File, to.found) && !a.isExpected(a.File, from.found) {
+	if !a.Awaited && a.isExpected(a.File, to.found) && (a.wasWitnessed() || !a.isExpected(a.File, from.found)) {
 		a.checkWon(from, true)
 		a.vacated(from)
 		a.watcher.suspect(a.nameOf(from))
@@ -447,10 +469,12 @@ func (a *attempt) rename(from, to place) error {
 		return err
 	}
 	err := a.takeName(a.To, to, &a.result.To, func() error {
-		if to.found.exists() {
-			return unix.Renameat(from.dir.fd, from.name, to.dir.fd, to.name)
+		if err := a.recordCall(); err != nil {
+			return err
+		} else if to.found.exists() {
+			return failureOf(a.call(unix.SYS_RENAMEAT2, from.dir.fd, from.name, to.dir.fd, to.name, 0))
 		}
-		return renameToFreeName(from.dir.fd, from.name, to.dir.fd, to.name)
+		return renameToFreeName(a.call, from.dir.fd, from.name, to.dir.fd, to.name)
 	})
 	if err != nil {
 		return err
@@ -461,16 +485,16 @@ func (a *attempt) rename(from, to place) error {
 }
 
 // renameToFreeName fails with EEXIST if the new name is taken. NFS and most of FUSE cannot test that in the same call.
-func renameToFreeName(fromDir int, from string, toDir int, to string) error {
-	err := retry(func() error { return unix.Renameat2(fromDir, from, toDir, to, unix.RENAME_NOREPLACE) })
-	if err != unix.EINVAL && err != unix.ENOSYS {
+func renameToFreeName(call caller, fromDir int, from string, toDir int, to string) error {
+	err := failureOf(call(unix.SYS_RENAMEAT2, fromDir, from, toDir, to, unix.RENAME_NOREPLACE))
+	if err != unix.EINVAL {
 		return err
 	}
 	_, err = statAt(toDir, to)
 	if err != unix.ENOENT {
 		return cmp.Or(err, error(unix.EEXIST))
 	}
-	return retry(func() error { return unix.Renameat(fromDir, from, toDir, to) })
+	return failureOf(call(unix.SYS_RENAMEAT2, fromDir, from, toDir, to, 0))
 }
 
 func (a *attempt) exchange(from, to place) error {
@@ -483,10 +507,10 @@ func (a *attempt) exchange(from, to place) error {
 		return err
 	}
 	fileTold, otherTold := a.isTold(a.nameOf(from), from.found), a.isTold(a.nameOf(to), to.found)
-	if err := a.record(); err != nil {
+	if err := a.recordCall(); err != nil {
 		return err
 	}
-	if err := retry(func() error { return unix.Renameat2(from.dir.fd, from.name, to.dir.fd, to.name, unix.RENAME_EXCHANGE) }); err != nil {
+	if _, err := a.call(unix.SYS_RENAMEAT2, from.dir.fd, from.name, to.dir.fd, to.name, unix.RENAME_EXCHANGE); err != nil {
 		return err
 	}
 	a.result.File, a.result.To = a.arrived(a.File, from.found, fileTold, to), a.arrived(a.To, to.found, otherTold, from)

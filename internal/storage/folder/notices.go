@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -38,8 +39,8 @@ func (s *server) report(ctx context.Context, looks []look) error {
 	for i := range len(listings) - 1 {
 		listings[i].WithNext = true
 	}
-	if len(listings) > 0 && len(looks) > 0 {
-		if err := s.noteRestless(ctx); err != nil {
+	if len(listings) > 0 {
+		if err := s.noteRestlessBefore(ctx, listings); err != nil {
 			return err
 		}
 	}
@@ -48,10 +49,18 @@ func (s *server) report(ctx context.Context, looks []look) error {
 
 // addStories uses up those of the events that have been taken.
 func (s *server) addStories(listings []foldermsg.Listing) {
+	written := map[foldermsg.FileID]foldermsg.Story{}
+	for _, l := range listings {
+		for _, e := range l.Entries {
+			if story := s.stories[event{l.Dir, e.Name}]; story&foldermsg.WrittenThere != 0 {
+				written[e.Stat.ID] |= story & closings
+			}
+		}
+	}
 	for i := range listings {
 		l := &listings[i]
-		add := func(name string) {
-			if story := s.stories[event{l.Dir, name}]; story != 0 {
+		add := func(name string, story foldermsg.Story) {
+			if story != 0 {
 				if l.Stories == nil {
 					l.Stories = map[string]foldermsg.Story{}
 				}
@@ -59,13 +68,63 @@ func (s *server) addStories(listings []foldermsg.Listing) {
 			}
 		}
 		for _, e := range l.Entries {
-			add(e.Name)
+			add(e.Name, s.storyOf(event{l.Dir, e.Name}, &e.Stat, written[e.Stat.ID]))
 		}
 		for _, name := range l.Gone {
-			add(name)
+			add(name, s.stories[event{l.Dir, name}])
 		}
 	}
 	clear(s.stories)
+}
+
+// storyOf completes that of an Entry, and has any close that it lacks reported later. byAnyName has the file's closings.
+func (s *server) storyOf(at event, st *foldermsg.Stat, byAnyName foldermsg.Story) foldermsg.Story {
+	story, unclosed := s.stories[at]|byAnyName, s.watcher.unclosed
+	cameOpen := story&(foldermsg.MovedIn|closings) == foldermsg.MovedIn && (unclosed[st.ID] || s.hasUntoldWriter(at))
+	if story&foldermsg.Closed == 0 && (cameOpen || s.watcher.isOpen(at)) { // a store has no event, and a long write has its own at the end
+		story |= foldermsg.Unclosed
+	}
+	if story&closings == foldermsg.Closed {
+		delete(unclosed, st.ID)
+	} else if story&foldermsg.Unclosed != 0 && st.Mode&unix.S_IFMT == unix.S_IFREG {
+		if len(unclosed) == mostEvents { // most have no writer, as after a link
+			clear(unclosed)
+		}
+		unclosed[st.ID] = true
+	}
+	return story
+}
+
+// hasUntoldWriter reports whether a file's close is yet to be taken from the events. Linux queues that before the writer ceases to count.
+func (s *server) hasUntoldWriter(at event) bool {
+	d := s.dirs[at.dir]
+	if d == nil {
+		return false
+	}
+	f, _, err := s.findByPath(path.Join(d.path, at.name))
+	defer f.close()
+	return err == nil && f.isRegular() && (hasOtherWriter(f) || s.watcher.hasPendingClose(at))
+}
+
+// inheritUnclosed gives a story to each listed file that only another server has told the chip is unclosed. The directory is
+// watched by now, so a writer that is found here has its close reported.
+func (s *server) inheritUnclosed(dir file, l foldermsg.Listing, ids []foldermsg.FileID) {
+	inherited := map[foldermsg.FileID]bool{}
+	for _, id := range ids {
+		inherited[id] = !s.watcher.unclosed[id]
+	}
+	for _, e := range l.Entries {
+		if !inherited[e.Stat.ID] {
+			continue
+		}
+		story := foldermsg.Closed
+		f, err := s.systems.open(dir.fd, e.Name)
+		if err == nil && f.isRegular() && hasOtherWriter(f) {
+			story = foldermsg.Unclosed
+		}
+		f.close()
+		s.stories[event{l.Dir, e.Name}] |= story
+	}
 }
 
 // noteFirstNames finds the files in use to which the host has given a second name. No event tells of that at the first.
@@ -73,7 +132,7 @@ func (s *server) noteFirstNames(listings []foldermsg.Listing) {
 	linked := map[foldermsg.FileID]bool{}
 	for _, l := range listings {
 		for _, e := range l.Entries {
-			if e.Stat.Mode&unix.S_IFMT == unix.S_IFREG && e.Stat.Links > 1 {
+			if summaryOf(e.Stat).isLinked() {
 				linked[e.Stat.ID] = true
 			}
 		}
@@ -99,6 +158,9 @@ func (s *server) lookAt(looks []look) (listings []foldermsg.Listing) {
 		var missed []look
 		for _, l := range looks {
 			listing, changed, err := s.differences(l)
+			if err == unix.ESTALE && pass > 0 {
+				listings = append(listings, s.lastLosses(l)...)
+			}
 			switch {
 			case err == unix.ESTALE && pass == 0:
 				missed = append(missed, l)
@@ -116,6 +178,23 @@ func (s *server) lookAt(looks []look) (listings []foldermsg.Listing) {
 		looks = missed
 	}
 	return listings
+}
+
+// lastLosses is for a directory that has gone. Only their events tell which names it had lost before. The Listing has no Stat.
+func (s *server) lastLosses(l look) []foldermsg.Listing {
+	var gone []string
+	for _, name := range l.names {
+		story := s.stories[event{l.dir.id, name}]
+		if _, told := l.dir.told[name]; told && story != 0 && story&^losses == 0 {
+			gone = append(gone, name)
+			l.dir.forget(name)
+		}
+	}
+	if gone == nil {
+		return nil
+	}
+	slices.Sort(gone)
+	return []foldermsg.Listing{{Dir: l.dir.id, Gone: gone}}
 }
 
 func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error) {
@@ -162,6 +241,9 @@ func (s *server) eventLooks() []look {
 	silent := len(looks)
 	for _, e := range events {
 		d, last := s.dirs[e.dir], len(looks)-1
+		if d != nil && s.stories[e]&foldermsg.Closed != 0 && s.watcher.unclosed[d.told[e.name].id] {
+			s.doubt(d, e.name)
+		}
 		switch {
 		case d == nil:
 		case e.name == "":

@@ -12,12 +12,21 @@ func isName(name string) bool { return name != "" && name != "." && name != ".."
 
 // openDir opens the directory at a path. It fails with ESTALE if the path leads to none.
 func (s *server) openDir(path string) (file, error) {
-	dir, err := s.systems.duplicate(s.top.fd)
+	dir, err := s.walk(s.top.fd, path, s.enter)
+	if err == unix.EACCES {
+		return s.openFromFoothold(path)
+	}
+	return dir, err
+}
+
+// walk opens what some steps lead to from a directory.
+func (s *server) walk(from int, path string, step func(dir file, name string) (file, error)) (file, error) {
+	dir, err := s.systems.duplicate(from)
 	if err != nil || path == "." {
 		return dir, err
 	}
 	for name := range strings.SplitSeq(path, "/") {
-		next, err := s.enter(dir, name)
+		next, err := step(dir, name)
 		dir.close()
 		if err != nil {
 			return file{}, err
@@ -142,7 +151,13 @@ func (s *server) find(t foldermsg.Target) (file, event, error) {
 		f, err := s.systems.duplicate(fd)
 		return f, event{}, err
 	}
-	if err == nil {
+	if err == unix.EACCES { // a foothold may lead to a directory, and not to its name
+		dir, _ := s.openDir(t.Path)
+		if s.isExpected(t, dir.status) {
+			return dir, event{}, nil
+		}
+		dir.close()
+	} else if err == nil {
 		err = unix.ESTALE
 	}
 	return file{}, event{}, err

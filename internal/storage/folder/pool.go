@@ -16,6 +16,7 @@ import (
 
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // Config is what the servers of one process need of their chip.
@@ -44,6 +45,7 @@ type Config struct {
 type Top struct {
 	ID   foldermsg.FileID
 	Path string
+	Born foldermsg.Born
 }
 
 // Reopen fails unless the very same directory is at the path.
@@ -53,7 +55,7 @@ func (t Top) Reopen() (*os.File, error) {
 		return nil, err
 	}
 	st, err := systems{}.stat(int(dir.Fd()), "")
-	if err == nil && !isSameAcrossBoots(st.id, t.ID) {
+	if err == nil && (!isSameAcrossBoots(st.id, t.ID) || st.born.IsAnother(t.Born)) {
 		err = fmt.Errorf("another directory is at %s now", printable(t.Path))
 	}
 	if err != nil {
@@ -65,7 +67,7 @@ func (t Top) Reopen() (*os.File, error) {
 
 func topOf(dir file) Top {
 	path, _ := os.Readlink(pathOf(dir.fd)) // or else it has none that could be used
-	return Top{dir.id, path}
+	return Top{dir.id, path, dir.born}
 }
 
 // An Offer goes with the descriptor of a folder that a job is to have.
@@ -73,6 +75,8 @@ type Offer struct {
 	// Folder is the name by which the job knows it, or zero for a new job.
 	Folder foldermsg.Folder
 	Limits Limits
+	// View, unless it is zero, is the one that the job needs.
+	View foldermsg.View
 	// Sparse, for a new job, is the account that has the folder as a sparse one, or 0.
 	Sparse foldermsg.Account
 	// Program, if it is set, is the path beneath a sparse folder's top of a file that the job is about to read.
@@ -135,12 +139,18 @@ var ErrNotServed = errors.New("nothing serves the folder")
 // Share returns when a job can be given a directory. It makes a descriptor of its own. If dir is nil, the folder must have a
 // server already. report is called from another goroutine, and must not wait.
 func (p *Pool) Share(ctx context.Context, dir *os.File, o Offer, report func(Report)) (*Share, error) {
+	return p.ShareFrom(ctx, dir, nil, o, report)
+}
+
+// ShareFrom is Share for a directory that another process has opened. It takes over that one's OpenMounts.
+func (p *Pool) ShareFrom(ctx context.Context, dir, mounts *os.File, o Offer, report func(Report)) (*Share, error) {
 	var top file
 	known := systems{}
 	if dir != nil {
 		var err error
 		top, err = known.duplicate(int(dir.Fd()))
 		if err != nil {
+			mounts.Close()
 			return nil, err
 		}
 	}
@@ -148,8 +158,9 @@ func (p *Pool) Share(ctx context.Context, dir *os.File, o Offer, report func(Rep
 		o.Folder = foldermsg.Folder{Account: cmp.Or(o.Sparse, p.config.Account), Top: top.id, Sparse: o.Sparse != 0}
 	}
 	known.keepNumber(&top, o.Folder.Top)
+	p.awaitRest(ctx, o)
 	share := &Share{Folder: o.Folder, limits: o.Limits, program: o.Program, report: report, ready: make(chan struct{})}
-	if err := p.join(share, o, top, known); err != nil {
+	if err := p.join(share, o, top, mounts, known); err != nil {
 		return nil, err
 	}
 	var err error
@@ -166,8 +177,20 @@ func (p *Pool) Share(ctx context.Context, dir *os.File, o Offer, report func(Rep
 	return share, nil
 }
 
-// join gives a share its server. It takes over top, which may be the zero file.
-func (p *Pool) join(share *Share, o Offer, top file, known systems) error {
+// awaitRest gives a server with other mounts the time to hear that its last job has ended. If it has not, the chip refuses the new one.
+func (p *Pool) awaitRest(ctx context.Context, o Offer) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	_ = wait.Until(ctx, func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		s := p.servers[o.Folder]
+		return s == nil || s.restsAt != "" || s.view.Serves(o.View)
+	})
+}
+
+// join gives a share its server. It takes over top, which may be the zero file, and mounts.
+func (p *Pool) join(share *Share, o Offer, top file, mounts *os.File, known systems) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.servers[o.Folder]
@@ -180,15 +203,17 @@ func (p *Pool) join(share *Share, o Offer, top file, known systems) error {
 	}
 	switch {
 	case s != nil && s.restsAt != "" && top.exists():
-		s.top.fd, s.top.mount, s.restsAt = top.fd, top.mount, ""
+		s.top.fd, s.top.mount, s.top.born, s.mounts, s.view, s.restsAt = top.fd, top.mount, top.born, newMountTable(mounts), o.View, ""
 	case s != nil:
 		if top.exists() && top.id != s.top.id {
 			share.report(Report{Note: "the job still works in its first folder, which is " + s.hostPath(".")})
 		}
 		top.close()
+		mounts.Close()
 	case top.exists():
-		s = p.startLocked(o.Folder, top, known)
+		s = p.startLocked(o.Folder, top, newMountTable(mounts), known)
 	default:
+		mounts.Close()
 		return ErrNotServed
 	}
 	share.server, s.shares = s, append(s.shares, share)
@@ -225,9 +250,22 @@ func (s *server) rest() {
 	if s.idle && len(s.shares) == 0 && s.restsAt == "" {
 		s.restsAt = cmp.Or(topOf(s.top).Path, "/")
 		s.top.close()
+		s.mounts.close()
 		s.top.fd = -1
 		s.pool.noteRestLocked(s)
 	}
+}
+
+func (s *server) isResting() bool {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	return s.restsAt != ""
+}
+
+func (s *server) setView(view foldermsg.View) {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	s.view, s.toldView = view, view
 }
 
 // mostLingering bounds what the folders of past jobs take, which is about a megabyte and five descriptors each.
@@ -258,22 +296,24 @@ func (s *server) endRest() error {
 	if s.restsAt == "" {
 		return nil
 	}
-	dir, err := Top{s.top.id, s.restsAt}.Reopen()
+	dir, err := Top{s.top.id, s.restsAt, s.top.born}.Reopen()
 	if err != nil {
 		return GoneError{err}
 	}
 	defer dir.Close()
-	s.top.fd, err = duplicate(int(dir.Fd()))
-	s.restsAt = ""
+	top, err := s.systems.duplicate(int(dir.Fd()))
+	if err == nil {
+		s.top.fd, s.top.mount, s.mounts, s.restsAt = top.fd, top.mount, newMountTable(nil), ""
+	}
 	return err
 }
 
-func (p *Pool) startLocked(folder foldermsg.Folder, top file, known systems) *server {
+func (p *Pool) startLocked(folder foldermsg.Folder, top file, mounts *mountTable, known systems) *server {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &server{
-		pool: p, config: p.config, folder: folder, top: top, systems: known, life: ctx, stop: stop, dirty: newDirtySet(),
+		pool: p, config: p.config, folder: folder, top: top, mounts: mounts, systems: known, life: ctx, stop: stop, dirty: newDirtySet(),
 		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
-		locks: map[foldermsg.Handle]*lockedFile{},
+		locks: map[foldermsg.Handle]*lockedFile{}, removed: map[foldermsg.Handle]int{},
 	}
 	s.config.Ahead = s.config.Ahead && !folder.Sparse
 	s.config.Contents = s.config.Contents.ForServer()
@@ -296,6 +336,7 @@ func (p *Pool) remove(s *server, failure error) {
 	defer close(s.ended)
 	s.dirty.close()
 	s.top.close()
+	s.mounts.close()
 	delete(p.servers, s.folder)
 	p.forgetRestLocked(s)
 	if p.closed {

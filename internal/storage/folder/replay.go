@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -37,6 +38,10 @@ type replayedFile struct {
 	path   string
 	inStep bool
 	ctime  int64 // as it was found
+	// met is its version when the replay came to the first change of its bytes, or nil. A copy of the folder has that too.
+	met *foldermsg.Version
+	// presumed says that the user has been told of an append that is only presumed to have been made.
+	presumed bool
 	// untouched says that neither its ctime nor its bytes show a change of the host's.
 	untouched bool
 	// cleared says that a change of it has been made before, and met nothing of the host's.
@@ -207,7 +212,7 @@ func (a *attempt) overwritesOnlyItsOwn(f file) (bool, error) {
 		start, end = a.Size, f.size()
 	case a.Op == foldermsg.Punch:
 		end = start + a.Size
-	case a.Op == foldermsg.Append && start > f.size():
+	case a.Op == foldermsg.Append && (start > f.size() || start < f.size() && a.isAddedByReplay(start)):
 		return false, nil
 	}
 	return a.replay.files[a.File.Handle].explainsRange(f, start, end)
@@ -221,6 +226,39 @@ func (f *replayedFile) explainsRange(open file, start, end int64) (bool, error) 
 		}
 	}
 	return true, nil
+}
+
+// meet comes before each change of a file's bytes.
+func (f *replayedFile) meet(now foldermsg.Version) { f.met = cmp.Or(f.met, &now) }
+
+// metFile returns the change's file if a replay has met it, or else nil.
+func (a *attempt) metFile() *replayedFile {
+	if a.replay != nil {
+		if f := a.replay.files[a.File.Handle]; f != nil && f.met != nil {
+			return f
+		}
+	}
+	return nil
+}
+
+// isAddedByReplay reports whether the bytes at an offset were not there before this replay, so that no earlier server has written them.
+func (a *attempt) isAddedByReplay(offset int64) bool {
+	f := a.metFile()
+	return f != nil && offset >= f.met.Size
+}
+
+// notePresumed is for an Append whose bytes have been found, and are not added again. The host may have appended the same, so it
+// names the file, unless the chip has heard of this change or a later one, or the file had the mtime that one of those gives.
+func (a *attempt) notePresumed() {
+	f := a.metFile()
+	if f == nil || f.presumed || a.Number <= a.replay.lastHeard {
+		return
+	}
+	f.presumed = !slices.ContainsFunc(f.given, func(given int64) bool { return given >= a.Mtime && a.clock.toHost(given) == f.met.Mtime })
+	if f.presumed {
+		a.note("%s already had the bytes that the job last appended, so they were not added again. If a program on the host had appended the same, the job's are missing",
+			a.hostPath(a.File.Path))
+	}
 }
 
 // noteZeros tells the user if a file in which an append cannot be placed has zeros that may stand for lost bytes.

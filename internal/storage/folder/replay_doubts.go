@@ -23,7 +23,7 @@ type author uint8
 
 const (
 	byJob author = iota
-	// byJobUnlessUndone is for a file that has no byte of the host's own. But the host may have cut off or zeroed some of the job's.
+	// byJobUnlessUndone is for a file in which no byte is overwritten. But the host may have cut off some of the job's.
 	byJobUnlessUndone
 	byEither
 	byHost
@@ -67,20 +67,47 @@ func (s *server) authorOf(f *replayedFile, open file, edited bool) (author, erro
 			return byJob, err // the host has appended too, and an append replaces none of its bytes
 		}
 	}
+	if slices.ContainsFunc(f.byteChanges, func(c foldermsg.Change) bool { return c.Rivalled }) { // so no time proves anything
+		if overwrites, err := f.overwritesBytes(open, open.size(), false); overwrites || err != nil {
+			return byHost, err
+		}
+	}
 	switch {
 	case isLate && !isGiven && !(edited && onlyAppends): // appends never conflict
 		return byHost, nil
 	case edited, isLate, !isOld && (mtime == old.Mtime || !s.hasOnlyJobsTimes(&f.byteHistory, open.status)):
 		return byEither, nil
 	}
-	if unproven, err := f.overwritesOldBytes(open, isOld); unproven || err != nil {
+	if unproven, err := f.overwritesBytes(open, f.oldLength(), isOld); unproven || err != nil {
 		return byEither, err
 	} else if isOld { // so nothing that the job added has been on the disk, nor has any edit of that
 		return byJob, nil
 	} else if f.leftLast && f.ctime > f.leftCtime { // a loss of power moves no time forward
 		return byHost, nil
 	}
+	if differs, err := f.differsFromWrites(open); differs || err != nil {
+		return byEither, err
+	}
 	return byJobUnlessUndone, nil
+}
+
+// differsFromWrites reports whether a file has other bytes, if only zeros, where any of the changes writes.
+func (f *replayedFile) differsFromWrites(open file) (bool, error) {
+	for _, c := range f.byteChanges {
+		if differs, err := differsFromData(open, c, open.size()); differs || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// differsFromData compares as much of a change's Data as lies within a length.
+func differsFromData(open file, c foldermsg.Change, length int64) (bool, error) {
+	if c.Offset >= length || len(c.Data) == 0 {
+		return false, nil
+	}
+	there, err := readAt(open, c.Offset, int(min(int64(len(c.Data)), length-c.Offset)))
+	return !bytes.HasPrefix(c.Data, there), err
 }
 
 // changedAfterJob reports whether a file's ctime is provably later than all of the replayed changes of it.
@@ -89,10 +116,9 @@ func (s *server) changedAfterJob(f *replayedFile) bool {
 	return !f.unheard && f.ctime > max(s.clock.toHost(f.lastMade), f.leftCtime)+clockError
 }
 
-// overwritesOldBytes reports whether the changes would replace any bytes within the file's old length, where a write of the host's
+// overwritesBytes reports whether the changes would replace any bytes within a length, where a write of the host's
 // need not have reached the inode. isOld says that the inode is as it was before them, so what they cut off has not been written since.
-func (f *replayedFile) overwritesOldBytes(open file, isOld bool) (bool, error) {
-	length := f.oldLength()
+func (f *replayedFile) overwritesBytes(open file, length int64, isOld bool) (bool, error) {
 	for _, c := range f.byteChanges {
 		switch {
 		case c.Op == foldermsg.Truncate && !isOld:
@@ -106,8 +132,7 @@ func (f *replayedFile) overwritesOldBytes(open file, isOld bool) (bool, error) {
 		case c.Op == foldermsg.Punch:
 			return true, nil
 		default:
-			there, err := readAt(open, c.Offset, int(min(int64(len(c.Data)), length-c.Offset)))
-			if err != nil || !bytes.HasPrefix(c.Data, there) {
+			if differs, err := differsFromData(open, c, length); differs || err != nil {
 				return true, err
 			}
 		}
@@ -199,7 +224,7 @@ func (a *attempt) judgeDoubted() {
 		switch {
 		case found.author == byJobUnlessUndone:
 			if !a.hasLostNothing(f) {
-				a.note("%s lacked some of the job's last bytes, which have been written again. If the host had cut them off or zeroed them, that is undone", a.hostPath(name))
+				a.note("%s lacked some of the job's last bytes, which have been written again. If the host had cut them off, that is undone", a.hostPath(name))
 			}
 		case a.hasLostNothing(f), found.author == byHost && a.keepBeside(name, found) == nil:
 			a.dropFromRefuge(found.copyPath)

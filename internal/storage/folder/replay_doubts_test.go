@@ -107,7 +107,7 @@ func TestAReplayOfTheJobsOwnWorkNamesOnlyWhatItMends(t *testing.T) {
 	for how, c := range jobsEdits {
 		damages := []string{":"}
 		if how != "overwritten" {
-			damages = append(damages, fmt.Sprint("truncate -s ", c.offset, " f"), fmt.Sprint("truncate -s ", c.offset, " f; truncate -s +4 f"))
+			damages = append(damages, fmt.Sprint("truncate -s ", c.offset, " f"))
 		}
 		for i, damage := range damages {
 			t.Run(fmt.Sprint(how, i), func(t *testing.T) {
@@ -122,6 +122,21 @@ func TestAReplayOfTheJobsOwnWorkNamesOnlyWhatItMends(t *testing.T) {
 				expect(t, "the refuge", g.share.server.refuge, "")
 			})
 		}
+	}
+}
+
+// A loss of power leaves such zeros, and so does a program that no server has seen.
+func TestAReplayKeepsTheZerosThatItOverwrites(t *testing.T) {
+	for _, how := range []string{"rewritten", "appended to", "made"} {
+		t.Run(how, func(t *testing.T) {
+			g := serving(t, beforeEdits)
+			story := g.editAsJob(how, false)
+			zeroed := g.host(fmt.Sprint("touch -r f ../time; truncate -s ", jobsEdits[how].offset, " f; truncate -s +4 f; touch -r ../time f; cat f"))
+			heardJustNow(story...)
+			expect(t, "the problems", g.replay(story), "")
+			expect(t, "the version that was found", g.keptVersion(g.notes), zeroed)
+			expect(t, "the folder", g.host("ls; cat f"), "f\n"+jobsEdits[how].leaves)
+		})
 	}
 }
 
@@ -157,6 +172,34 @@ func TestAReplaySaysNothingOfALogThatBothAppendTo(t *testing.T) {
 	g.wantFiles("f:old f:end f:host f:job")
 }
 
+func TestAReplayNamesAFileWhoseEqualBytesMayBeTheHosts(t *testing.T) {
+	for name, c := range map[string]struct {
+		host, files string
+		notes       int
+	}{
+		"untouched":           {":", "f:job f:job", 0},
+		"equal":               {"echo job >>f", "f:job f:job", 1},
+		"equal twice":         {"echo job >>f; echo job >>f", "f:job f:job", 1},
+		"equal after another": {"echo host >>f; echo job >>f; echo job >>f", "f:host f:job f:job", 1},
+		"with the job's time": {"echo job >>f; touch -d @5 f", "f:job f:job", 0},
+		"another line":        {"echo host >>f", "f:host f:job f:job", 0},
+		"another, as long":    {"echo HST >>f", "f:HST f:job f:job", 0},
+	} {
+		for where, script := range map[string]string{"in place": ":", "in a copy": "cp -p f g; mv g f"} {
+			t.Run(name+"/"+where, func(t *testing.T) {
+				g := serving(t, beforeEdits)
+				first := writing(foldermsg.Append, g.target("f"), 8, "job\n")
+				second := writing(foldermsg.Append, following(first), 12, "job\n")
+				first.Number, first.Mtime, second.Number, second.Mtime, g.number = 1, 5e9, 2, 6e9, 2
+				g.host(c.host + "; " + script)
+				expect(t, "the problems", g.replay([]*foldermsg.Change{first, second}), "")
+				expect(t, "the notes in "+g.notes, strings.Count(g.notes, "/f already had"), c.notes)
+				g.wantFiles("f:old f:end " + c.files)
+			})
+		}
+	}
+}
+
 // The host sets the mtime back at once, so only the exact ctime shows its edit.
 func TestAReplayKeepsACutOfWhatTheJobHadAdded(t *testing.T) {
 	for _, edit := range []string{"truncate -s 8 f", "truncate -s 8 f; truncate -s 12 f"} {
@@ -169,6 +212,26 @@ func TestAReplayKeepsACutOfWhatTheJobHadAdded(t *testing.T) {
 			heardJustNow(story...)
 			expect(t, "the host's version", g.keptVersion(g.replay(story)), edited)
 			expect(t, "the job's", g.host("cat f"), jobsEdits["appended to"].leaves)
+		})
+	}
+}
+
+// A program that has a file open for writing can change it with no time moved, by a store to a page that is dirty.
+func TestAReplayKeepsTheUndatedZerosOfAKnownWriter(t *testing.T) {
+	for edit, conflicts := range map[string]bool{"truncate -s 8 f; truncate -s 12 f": true, "truncate -s 8 f": false, ":": false} {
+		t.Run(edit, func(t *testing.T) {
+			g := serving(t, beforeEdits)
+			g.mapFile("f")
+			c := writing(foldermsg.Append, g.target("f"), 8, "job\n")
+			c.Rivalled = g.change(c).Rivalled
+			edited := g.host("touch -r f ../time; " + edit + "; touch -r ../time f; cat f")
+			heardJustNow(c)
+			if problems := g.replay([]*foldermsg.Change{c}); conflicts {
+				expect(t, "the host's version", g.keptVersion(problems), edited)
+			} else {
+				expect(t, "the problems", problems, "")
+			}
+			g.host("grep -qa job f")
 		})
 	}
 }

@@ -79,11 +79,11 @@ func (s *server) hasOnlyJobsTimes(h *byteHistory, now status) bool {
 	}
 	isForeign := func(mtime int64) bool {
 		// A synced change whose Result had yet to come has left a time of which only the bounds are known.
-		isSynced := h.first.Follows && h.first.Seen.Version.Mtime <= mtime && mtime <= s.clock.toHost(h.began)
+		isSynced := h.first.Follows && h.first.Seen.Version.Mtime <= mtime && mtime <= s.clock.momentToHost(h.began)
 		return !own[mtime] && !isSynced
 	}
 	// The disk may have kept a write without the time that was set after it. Had that been the host's, a later change would have met it.
-	clearedLater := now.version.Ctime+clockError < s.clock.toHost(h.lastCleared) || now.version.Ctime < h.leftCtime
+	clearedLater := now.version.Ctime+clockError < s.clock.momentToHost(h.lastCleared) || now.version.Ctime < h.leftCtime
 	return (clearedLater || !isForeign(now.version.Mtime)) && !slices.ContainsFunc(h.seen, isForeign)
 }
 

@@ -46,7 +46,7 @@ func (s *server) planReplay(changes []foldermsg.Change) (*replay, error) {
 			continue
 		}
 		edited, err := s.mayBeEdited(f)
-		f.untouched = err == nil && !edited && f.ctime <= s.clock.toHost(h.lastMade)+slack
+		f.untouched = err == nil && !edited && f.ctime <= s.clock.momentToHost(h.lastMade)+slack
 		if err == nil {
 			err = s.doubtIfUnproven(f, edited)
 		}

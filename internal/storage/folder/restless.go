@@ -12,7 +12,7 @@ import (
 // looks shows one moment.
 //
 // Invariant: before the chip is sent what a look has found, it has all that the host changed before that look, or has been told
-// that the directories of those changes are Restless.
+// that the directories and the held files of those changes are Restless.
 
 // unseenChanges returns the directories in use that have events which have not been looked at.
 func (s *server) unseenChanges() map[foldermsg.FileID]bool {
@@ -31,10 +31,24 @@ func (s *server) unseenChanges() map[foldermsg.FileID]bool {
 	return dirs
 }
 
+// isRestless reports whether the host may have changed a held file, and the chip not know that.
+func (s *server) isRestless(handle foldermsg.Handle, held *heldFile) bool {
+	st, err := s.systems.stat(held.fd, "")
+	return err == nil && st.isRegular() && st.version != held.known && !sameWrites(st.version, s.ledger.left[handle].Version)
+}
+
 // noteRestless goes between a look and the message that tells of it.
-func (s *server) noteRestless(ctx context.Context) error {
-	before := len(s.restless)
-	maps.Copy(s.restless, s.unseenChanges())
+func (s *server) noteRestless(ctx context.Context) error { return s.noteRestlessBefore(ctx, nil) }
+
+// noteRestlessBefore is noteRestless for a report, which the chip takes in file by file.
+func (s *server) noteRestlessBefore(ctx context.Context, report []foldermsg.Listing) error {
+	before, unseen := len(s.restless), s.unseenChanges()
+	maps.Copy(s.restless, unseen)
+	for handle, held := range s.handles.open {
+		if (len(report)+len(unseen) > 0 || held.nameless) && !s.restless[held.id] && s.isRestless(handle, held) {
+			s.restless[held.id] = true
+		}
+	}
 	return s.tellRestless(ctx, before)
 }
 
@@ -43,6 +57,11 @@ func (s *server) noteRest(ctx context.Context) error {
 	before := len(s.restless)
 	if before > 0 {
 		unseen := s.unseenChanges()
+		for handle, held := range s.handles.open {
+			if s.restless[held.id] && s.isRestless(handle, held) {
+				unseen[held.id] = true
+			}
+		}
 		maps.DeleteFunc(s.restless, func(id foldermsg.FileID, _ bool) bool { return !unseen[id] })
 	}
 	return s.tellRestless(ctx, before)

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"io/fs"
 	"path"
 
@@ -10,44 +11,54 @@ import (
 )
 
 // search returns the path of a file in the folder, or "". It is for one that the host has moved while no server held it.
-// It may read every directory, the shallow ones first.
+// It may read every directory, the nearest first. Of a sparse folder, which is a whole machine, it reads only so many.
 func (s *server) search(m foldermsg.Locate) string {
-	if found, _ := s.searchIn(m.Near, m); found != "" || s.folder.Sparse && !m.IsDir {
-		return found
-	}
-	for queue := []string{"."}; len(queue) > 0; queue = queue[1:] {
-		found, below := s.searchIn(queue[0], m)
-		if found != "" {
+	const mostInSparse = 4096
+	queue := []string{cmp.Or(m.Near, ".")}
+	queued := map[string]bool{queue[0]: true}
+	for i := 0; i < len(queue) && !(s.folder.Sparse && i == mostInSparse); i++ {
+		found, below := s.searchIn(queue[i], m)
+		if found != "" || s.folder.Sparse && !m.IsDir {
 			return found
 		}
-		queue = append(queue, below...)
+		for _, next := range append(below, path.Dir(queue[i])) {
+			if !queued[next] {
+				queue, queued[next] = append(queue, next), true
+			}
+		}
 	}
 	return ""
 }
 
 // regain keeps a descriptor of a file that an earlier server may have held, and that the host has moved since. It is for what has
 // waited for this server, and so comes before the gateway has traced the file. A copy of the folder has no such file.
-func (s *server) regain(t foldermsg.Target) {
+func (s *server) regain(t foldermsg.Target) (regained bool) {
 	h, id := &s.handles, s.expected(t).ID
 	if s.ledger.term <= 1 || s.top.id != s.folder.Top || t.Path == "" || id == (foldermsg.FileID{}) || h.sought[t.Handle] {
-		return
+		return false
 	}
 	if f, _, err := s.find(t); err != unix.ESTALE {
 		f.close()
-		return
+		return false
 	}
 	if h.sought == nil {
 		h.sought = map[foldermsg.Handle]bool{}
 	}
-	p, err := s.locate(s.search(foldermsg.Locate{ID: id, Near: path.Dir(t.Path)}))
+	found := s.search(foldermsg.Locate{ID: id, Near: path.Dir(t.Path)})
+	if found == "" && !s.folder.Sparse {
+		found = s.search(foldermsg.Locate{ID: id, Near: path.Dir(t.Path), IsDir: true})
+	}
+	p, err := s.locate(found)
 	defer p.close()
 	if h.sought[t.Handle] = err != nil; !s.isExpected(t, p.found) || s.guard.checkChange(p.dir, p.name, p.found) != nil {
-		return
+		return false
 	}
-	if f, err := s.open(p); err == nil {
+	f, err := s.open(p)
+	if err == nil {
 		h.keep(t.Handle, f)
 		f.close()
 	}
+	return err == nil
 }
 
 // searchIn searches one directory, and returns the paths of those in it.

@@ -57,15 +57,18 @@ type server struct {
 	// These are guarded by the pool's lock.
 	shares []*Share
 	ending bool
+	view   foldermsg.View
 	// restsAt is where the top was when its descriptor was closed, or "": see rest.
 	restsAt string
 
 	// The rest belongs to the server's goroutine, but that the pool may read the top under its lock.
 	top        file
+	mounts     *mountTable // which goes with the top
 	systems    systems
 	guard      *guard
 	guarded    []*Share // whose limits it has
 	abandoned  []Limits // see renewGuard
+	jobsLimits []Limits // as in the last Guard
 	clock      clock
 	copies     map[foldermsg.FileID]fileCopy
 	copiesKept int // by the last forgetOldCopies
@@ -73,9 +76,10 @@ type server struct {
 	ledger     *ledger
 	dirty      *dirtySet
 	refuge     string
-	// locks outlast a session. Their Handles are those of locksJournal.
+	// locks outlast a session, and so do the descriptors of some removed files. Their Handles are those of locksJournal.
+	removed         map[foldermsg.Handle]int
 	locks           map[foldermsg.Handle]*lockedFile
-	banner          *os.File // see showBanner
+	banner          *banner // see showBanner
 	locksTerm       uint64
 	keepsLocksUntil time.Time // while it stands by
 	locksJournal    uint64
@@ -93,7 +97,7 @@ type session struct {
 	dateQuestions []dateQuestion
 	datedAt       time.Time // when the last that has set the clock was asked
 	watcher       *watcher
-	mounts        *mountTable
+	toldView      foldermsg.View
 	paths         map[foldermsg.FileID]int // counts the dirs of each hostID
 	dirs          map[foldermsg.FileID]*directory
 	inUse         map[foldermsg.FileID]*directory // those that have been listed since it was last idle
@@ -163,7 +167,7 @@ func (s *server) run(ctx context.Context) error {
 		s.session = &session{
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1),
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{}, layered: map[*directory]map[string]bool{},
-			mounts: newMountTable(), paths: map[foldermsg.FileID]int{}, restless: map[foldermsg.FileID]bool{}, stories: map[event]foldermsg.Story{},
+			paths: map[foldermsg.FileID]int{}, restless: map[foldermsg.FileID]bool{}, stories: map[event]foldermsg.Story{},
 			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
 		}
@@ -192,10 +196,10 @@ func (s *server) endSession(ctx context.Context, goesOn bool) (err error) {
 	heard := s.link.Close() == nil && ctx.Err() != nil
 	s.endHolds()
 	s.handles.close()
-	s.mounts.close()
 	go s.watcher.close() // Linux takes milliseconds over that
 	if s.serving {
-		if s.idle || heard && s.synced == s.applied && s.synced >= s.sentBefore {
+		// One that lingers is not ended by its jobs, so changes may be on their way to it. Only the ledger shows that it has not made those.
+		if s.idle && !s.outlived || heard && s.config.Linger == 0 && s.synced == s.applied && s.synced >= s.sentBefore {
 			s.ledger.remove()
 		}
 		s.ledger.close()
@@ -241,6 +245,10 @@ func (s *server) converse(ctx context.Context) error {
 	err := s.send(ctx, foldermsg.Serve{
 		Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Linger > 0, Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
 	})
+	if err == nil && !s.isResting() {
+		s.noteMounts()
+		err = s.sendKept(ctx)
+	}
 	if err == nil {
 		err = s.takeShares(ctx)
 	}
@@ -371,6 +379,8 @@ func (s *server) handle(ctx context.Context, message any) error {
 		return nil
 	case foldermsg.Serving:
 		return s.beginServing(ctx, m)
+	case foldermsg.Guard:
+		return s.takeGuard(m)
 	case foldermsg.Date:
 		return s.takeDate(ctx, m)
 	case foldermsg.Idle:
@@ -410,16 +420,30 @@ func (s *server) serve(ctx context.Context, request any) error {
 	case foldermsg.List:
 		return s.list(ctx, m)
 	case []foldermsg.Fetch:
+		for _, one := range m {
+			if one.File.Held {
+				s.regain(one.File)
+			}
+		}
 		return s.fetch(ctx, m)
+	case foldermsg.ProbeMode:
+		return s.probeMode(ctx, m)
 	case foldermsg.Lock:
+		if err := s.raiseBanner(ctx); err != nil {
+			return err
+		}
 		return s.lock(ctx, m)
 	case foldermsg.Hold:
+		s.dropRemoved(m.Closed)
 		return s.hold(ctx, m)
 	case foldermsg.Probe:
 		return s.probe(ctx, m)
 	case foldermsg.Locate:
 		return s.trace(ctx, m)
 	case foldermsg.Check:
+		if m.Starts && !s.folder.Sparse { // where each program is a job
+			s.handles.dropUnlinked()
+		}
 		if looks := s.largeDoubts(); looks != nil {
 			if err := s.report(ctx, looks); err != nil {
 				return err
@@ -452,7 +476,10 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	}
 	s.serving, s.sentBefore, s.ledger.term = true, m.Sent, m.Term
 	s.applied, s.syncStarted, s.synced, s.syncHeard = m.Synced, m.Synced, m.Synced, m.Synced
-	s.setClock(m.Date, s.offered)
+	s.clock.shift = m.Shift
+	if err := s.setClock(ctx, m.Date, s.offered, m.KeepShift); err != nil {
+		return err
+	}
 	if err := s.offerLocks(ctx, m.Journal); err != nil {
 		return err
 	}
@@ -469,8 +496,9 @@ func (s *server) becomeIdle() error {
 	clear(s.unlinked)
 	s.forgetOldCopies()
 	s.handles.close()
+	s.dropAllRemoved()
 	clear(s.ledger.left)
-	s.abandoned, s.guarded = nil, nil
+	s.abandoned, s.guarded, s.jobsLimits = nil, nil, nil
 	s.renewGuard()
 	s.rest()
 	if s.diverged {
@@ -481,7 +509,7 @@ func (s *server) becomeIdle() error {
 	return nil
 }
 
-// renewGuard enforces the limits of the present shares, and of those whose jobs may have gone on without them. It returns the present ones.
+// renewGuard enforces the limits of all the folder's jobs, of the present shares, and of those whose jobs may have gone on without them. It returns the present ones.
 func (s *server) renewGuard() []*Share {
 	shares := s.pool.sharesOf(s)
 	for _, share := range s.guarded {
@@ -494,7 +522,7 @@ func (s *server) renewGuard() []*Share {
 	for _, share := range shares {
 		s.guard.add(share.limits)
 	}
-	for _, limits := range s.abandoned {
+	for _, limits := range slices.Concat(s.abandoned, s.jobsLimits) {
 		s.guard.add(limits)
 	}
 	for e := range s.protected {
@@ -531,7 +559,7 @@ func (s *server) takeShares(ctx context.Context) error {
 // askDate has the whole folder fetched when the answer comes, if shares is not nil and the server fetches ahead.
 func (s *server) askDate(ctx context.Context, shares []*Share) error {
 	s.dateQuestions = append(s.dateQuestions, dateQuestion{asked: s.config.Now(), synced: s.synced, shares: shares})
-	return s.send(ctx, foldermsg.AskDate{})
+	return s.send(ctx, foldermsg.AskDate{ToCompare: shares != nil})
 }
 
 func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
@@ -547,7 +575,9 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 	if q.shares == nil {
 		return nil
 	}
-	s.setClock(m.Now, q.asked)
+	if err := s.setClock(ctx, m.Now, q.asked, m.KeepShift); err != nil {
+		return err
+	}
 	s.datedAt = q.asked
 	var failure error
 	if s.config.Ahead && s.serving {
@@ -567,13 +597,21 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 	return nil
 }
 
-func (s *server) setClock(date int64, asked time.Time) {
+func (s *server) setClock(ctx context.Context, date int64, asked time.Time, keepShift bool) error {
 	now := s.config.Now()
 	s.clock.skew = time.Until(now).Round(100 * time.Millisecond)
-	if !s.clock.measure(date, asked, now) {
-		return
+	s.clock.measure(date, asked, now)
+	shift := foldermsg.Shift(s.clock.offset)
+	if !s.serving || shift == s.clock.shift || shift > s.clock.shift && keepShift {
+		return nil
 	}
-	for _, d := range s.dirs { // every time that the chip has been told is wrong now
+	s.clock.shift = shift
+	s.doubtAll() // every time that the chip has been told is wrong now
+	return s.send(ctx, foldermsg.Shifted{By: shift})
+}
+
+func (s *server) doubtAll() {
+	for _, d := range s.dirs {
 		for name := range d.told {
 			s.doubt(d, name)
 		}

@@ -75,7 +75,7 @@ func (a *attempt) mayBeMade() bool {
 	p, err := a.locate(a.File.Path)
 	defer p.close()
 	taken, _ := statAt(unix.AT_FDCWD, a.ledger.witness()) // see restoreDirectory
-	return err != nil || taken.isDir() || a.winnerOf(p.found) != hostWon
+	return err != nil || a.earlier.Problem != "" || taken.isDir() || a.winnerOf(p.found) != hostWon
 }
 
 // checkWon tells the user if the effect of a change is there already, and not by the job's doing, although the job was told that it had won.
@@ -94,8 +94,17 @@ func (a *attempt) checkWon(p place, there bool) {
 	case by == hostWon:
 		a.reportBothWon(p, what)
 	case by == eitherWon:
-		a.note("%s was %s just as the folder's server was lost: "+foldermsg.Undecided, a.hostPath(p.path), what)
+		a.reportUndecided(p.path, what)
 	}
+}
+
+// reportUndecided gives only a note after a loss of power, which on Linux too lets a name be won twice.
+func (a *attempt) reportUndecided(path, what string) {
+	report := a.problem
+	if a.blind {
+		report = a.note
+	}
+	report("%s was %s just as the folder's server was lost: if a program on the host has done the same, it and the job were each told that they had come first", a.hostPath(path), what)
 }
 
 func (a *attempt) reportBothWon(p place, what string) {

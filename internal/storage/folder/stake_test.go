@@ -104,30 +104,6 @@ func TestTheMakerOfANameIsKnownWhereverItsServerDies(t *testing.T) {
 	}
 }
 
-func TestAChangeThatEitherMayHaveMadeIsNamed(t *testing.T) {
-	for name, change := range map[string]func(*gateway) *foldermsg.Change{
-		"a was removed": func(g *gateway) *foldermsg.Change { return g.removing("a") },
-		"d was removed": func(g *gateway) *foldermsg.Change { return g.removing("d") },
-		"a was moved":   func(g *gateway) *foldermsg.Change { return g.naming(foldermsg.Rename, "a", "b") },
-		"b was made":    func(g *gateway) *foldermsg.Change { return g.naming(foldermsg.Link, "a", "b") },
-		"s was made":    func(g *gateway) *foldermsg.Change { return g.creating("s", unix.S_IFLNK|0o777) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newGateway(t, "echo 1 >a; mkdir d")
-			if name == "a was removed" || name == "b was made" { // which have a witness on the ledger's mount
-				g.ledgers = inMemory(t)
-			}
-			g.serve()
-			c := staked(change(g), foldermsg.Contested)
-			g.succeed(c)
-			g.keepRecords(1)
-			if r := g.serve().change(c); r.Problem != "" || !strings.Contains(r.Note, name) {
-				t.Errorf("the result is %+v", r)
-			}
-		})
-	}
-}
-
 // inMemory is TempDir on a tmpfs.
 func inMemory(t *testing.T) string {
 	dir, err := os.MkdirTemp("/dev/shm", "rookery-test-")

@@ -98,13 +98,3 @@ func TestWhatTheDiskHasRefusedIsWrittenAgain(t *testing.T) {
 		})
 	}
 }
-
-// The server dies just before its append, and the host appends the same line. Nothing shows whose that is.
-func TestAnAppendThatMayBeTheHostsIsNamed(t *testing.T) {
-	g := serving(t, "echo one >log")
-	c := writing(foldermsg.Append, g.target("log"), 4, "done\n")
-	g.succeed(c)
-	g.host("truncate -s 4 log; echo done >>log; sed -i '$d' " + g.ledgers + "/*.log")
-	note := g.serve().change(c).Note
-	expect(t, "the note "+note, strings.Contains(note, "/log ") && strings.HasSuffix(note, foldermsg.Undecided), true)
-}

@@ -2,6 +2,8 @@ package folder
 
 import (
 	"bytes"
+	"context"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +15,47 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// A file with no name cannot outlast its server, which matters only if a program on the host uses it too. See journal/who-won.md.
+// No path leads a later server to a file with no name, which matters only if a program on the host uses it too. See journal/who-won.md.
+// Where Linux cannot tell that, the file's descriptor is kept as the locks are.
+
+// keepRemoved may fail, which the chip reports if the server is then lost.
+func (s *server) keepRemoved(handle foldermsg.Handle, fd int) {
+	if _, kept := s.removed[handle]; kept {
+		return
+	} else if fd, err := duplicate(fd); err == nil {
+		s.removed[handle] = fd
+	}
+}
+
+func (s *server) dropRemoved(handles []foldermsg.Handle) {
+	before := len(s.removed)
+	for _, handle := range handles {
+		if fd, kept := s.removed[handle]; kept {
+			unix.Close(fd)
+			delete(s.removed, handle)
+		}
+	}
+	if len(s.removed) < before {
+		s.saveLocks()
+	}
+}
+
+func (s *server) dropAllRemoved() { s.dropRemoved(slices.Collect(maps.Keys(s.removed))) }
+
+// holdRemoved begins a term.
+func (s *server) holdRemoved(ctx context.Context) error {
+	var held []foldermsg.Handle
+	for handle, fd := range s.removed {
+		st, _ := s.systems.stat(fd, "") // FUSE may refuse that for a removed file, as it did to the last server
+		if s.handles.hold(handle, file{fd, st}, false) == nil {
+			held = append(held, handle)
+		}
+	}
+	if held == nil {
+		return nil
+	}
+	return s.send(ctx, foldermsg.KeptRemoved{Files: held})
+}
 
 // usersOf tells who else has a regular file open. Unless it is thorough, it neither waits nor searches, and more often cannot tell.
 func (s *server) usersOf(handle foldermsg.Handle, f file, thorough bool) foldermsg.Users {
@@ -46,6 +88,8 @@ func (s *server) usersOf(handle foldermsg.Handle, f file, thorough bool) folderm
 		return foldermsg.SomeUsers
 	case thorough && err == nil && on.local:
 		return foldermsg.NoUsers
+	case thorough:
+		return foldermsg.HiddenUsers
 	}
 	return foldermsg.UnknownUsers
 }
@@ -122,6 +166,10 @@ func (a *attempt) watchUsers(t foldermsg.Target, p place) (after func()) {
 	if thorough && f.exists() { // for the next server, if this one dies in the call
 		look()
 		a.intent.Users = a.result.Users
+		if held != nil && a.result.Users == foldermsg.HiddenUsers {
+			a.keepRemoved(t.Handle, f.fd)
+			a.saveLocks()
+		}
 	}
 	if !local { // on NFS, a removed file that is open keeps its directory
 		f.close()

@@ -17,7 +17,7 @@ func TestAUserIsFoundWhereNoLeaseCanBeTrusted(t *testing.T) {
 	g.check(err)
 	defer f.close()
 	s.systems[f.device] = system{} // as NFS
-	expect(t, "the users at first", s.usersOf(1, f, true), foldermsg.UnknownUsers)
+	expect(t, "the users at first", s.usersOf(1, f, true), foldermsg.HiddenUsers)
 
 	r, err := os.Open(g.dir + "/a")
 	g.check(err)

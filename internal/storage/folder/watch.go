@@ -27,6 +27,8 @@ type watcher struct {
 	fd   int
 	// ready gets a value when there may be events to take.
 	ready chan struct{}
+	// unclosed has the files that the chip has been told are so, until it is told of a close. It belongs to the server's goroutine.
+	unclosed map[foldermsg.FileID]bool
 
 	mu      sync.Mutex
 	dirs    map[int32]foldermsg.FileID // by watch
@@ -53,7 +55,7 @@ const mostEvents = 1 << 16
 
 func newWatcher() *watcher {
 	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}, opens: map[event]int{}}
-	w.files, w.stories = map[int32]event{}, map[event]foldermsg.Story{}
+	w.files, w.stories, w.unclosed = map[int32]event{}, map[event]foldermsg.Story{}, map[foldermsg.FileID]bool{}
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return w
@@ -145,6 +147,22 @@ func (w *watcher) noteWriter(e event) {
 	}
 }
 
+func (w *watcher) isOpen(e event) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.opens[e] > 0
+}
+
+func (w *watcher) hasPendingClose(e event) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.file != nil {
+		w.readLocked()
+		w.signalLocked()
+	}
+	return w.stories[e]&foldermsg.Closed != 0
+}
+
 // openFiles lists those that some program has open, unless there are more than most.
 func (w *watcher) openFiles(most int) []event {
 	w.mu.Lock()
@@ -186,10 +204,20 @@ func (w *watcher) peek() (events []event, overflowed bool) {
 	return slices.Collect(maps.Keys(w.pending)), w.overflowed
 }
 
+const (
+	closings = foldermsg.Closed | foldermsg.Unclosed
+	losses   = foldermsg.MovedOut | foldermsg.Removed | foldermsg.LeftClosed
+)
+
 // continued keeps how a name first lost a file, and how it last got one.
 func continued(story, next foldermsg.Story) foldermsg.Story {
-	const losses = foldermsg.MovedOut | foldermsg.Removed
-	if next == foldermsg.WrittenThere {
+	if next&losses != 0 && story&closings == foldermsg.Closed {
+		next |= foldermsg.LeftClosed
+	}
+	if next&(foldermsg.WrittenThere|foldermsg.Touched) != 0 && next&(losses|foldermsg.MovedIn) == 0 {
+		if next&foldermsg.Closed != 0 {
+			story &^= foldermsg.Unclosed
+		}
 		return story | next
 	}
 	return cmp.Or(story&losses, next&losses) | next&^losses
@@ -204,10 +232,14 @@ func storyOf(mask uint32) (foldermsg.Story, bool) {
 		return foldermsg.Removed, true
 	case mask&unix.IN_MOVED_TO != 0:
 		return foldermsg.MovedIn, true
-	case mask&(unix.IN_MODIFY|unix.IN_CLOSE_WRITE) != 0:
-		return foldermsg.WrittenThere, true
+	case mask&unix.IN_MODIFY != 0:
+		return foldermsg.WrittenThere | foldermsg.Modified | foldermsg.Unclosed, true
+	case mask&unix.IN_CLOSE_WRITE != 0:
+		return foldermsg.WrittenThere | foldermsg.Closed, true
+	case mask&unix.IN_ATTRIB != 0:
+		return foldermsg.Touched, true
 	}
-	return 0, mask&unix.IN_CREATE != 0
+	return foldermsg.Unclosed, mask&unix.IN_CREATE != 0
 }
 
 func (w *watcher) readLocked() {

@@ -21,6 +21,8 @@ const (
 	noWitness testimony = iota
 	meansMade
 	meansUnmade
+	// byReceipt says that a receipt tells instead: see receipt.go.
+	byReceipt
 )
 
 func (l *ledger) witness() string { return l.stem + ".witness" }
@@ -30,6 +32,8 @@ func (l *ledger) hearWitness() error {
 	i := l.intent
 	if i == nil || i.Witness == noWitness {
 		return nil
+	} else if i.Witness == byReceipt {
+		return l.hearReceipt(i)
 	}
 	st, err := statAt(unix.AT_FDCWD, l.witness())
 	if err != nil && err != unix.ENOENT {
@@ -60,15 +64,20 @@ func (a *attempt) recordWitness(means testimony, by winner) error {
 	return a.record()
 }
 
-// unlinkByWitness follows a record with meansMade. If it has not removed the name and gives no error, the plain call is to decide.
+// unlinkByWitness makes its own records. If it has not removed the name and gives no error, the plain call is to decide.
 func (a *attempt) unlinkByWitness(p place) (removed bool, _ error) {
-	if renameToFreeName(p.dir.fd, p.name, unix.AT_FDCWD, a.ledger.witness()) != nil {
-		return false, a.recordWitness(noWitness, eitherWon)
+	if !a.canWitness(p) {
+		return false, a.recordCall()
+	} else if err := a.recordWitness(meansMade, eitherWon); err != nil {
+		return false, err
+	}
+	if renameToFreeName(plainCall, p.dir.fd, p.name, unix.AT_FDCWD, a.ledger.witness()) != nil {
+		return false, a.recordCall()
 	}
 	if was, err := a.restoreDirectory(p); err != nil {
 		return false, err
 	} else if was {
-		return false, a.recordWitness(noWitness, eitherWon)
+		return false, a.recordCall()
 	}
 	if err := a.recordWitness(noWitness, jobWon); err != nil {
 		return true, err
@@ -84,7 +93,7 @@ func (a *attempt) restoreDirectory(p place) (was bool, _ error) {
 	}
 	name := p.name
 	for n := 1; ; n++ {
-		err := renameToFreeName(unix.AT_FDCWD, a.ledger.witness(), p.dir.fd, name)
+		err := renameToFreeName(plainCall, unix.AT_FDCWD, a.ledger.witness(), p.dir.fd, name)
 		if err == unix.EEXIST {
 			name = withSuffix(p.name, numbered(KeptSuffix, n))
 			continue
@@ -97,18 +106,18 @@ func (a *attempt) restoreDirectory(p place) (was bool, _ error) {
 	}
 }
 
-// linkByWitness is unlinkByWitness for a link, and makes its own records.
+// linkByWitness is unlinkByWitness for a link.
 func (a *attempt) linkByWitness(from, to place) (linked bool, _ error) {
 	if !a.canWitness(to) || unix.Linkat(from.dir.fd, from.name, unix.AT_FDCWD, a.ledger.witness(), 0) != nil {
-		return false, a.record()
+		return false, a.recordCall()
 	}
 	if err := a.recordWitness(meansUnmade, eitherWon); err != nil {
 		return false, err
 	}
-	if renameToFreeName(unix.AT_FDCWD, a.ledger.witness(), to.dir.fd, to.name) == nil {
+	if renameToFreeName(plainCall, unix.AT_FDCWD, a.ledger.witness(), to.dir.fd, to.name) == nil {
 		return true, nil
 	}
-	if err := a.recordWitness(noWitness, eitherWon); err != nil {
+	if err := a.recordCall(); err != nil {
 		return false, err
 	}
 	a.ledger.dismissWitness()

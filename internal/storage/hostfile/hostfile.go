@@ -11,6 +11,9 @@ import (
 	"syscall"
 
 	"github.com/zeebo/xxh3"
+	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/parallel"
 )
@@ -75,7 +78,12 @@ func SameContents(one, other string) bool {
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // SyncedAtOnce is how many written files are worth keeping open, so that they share the wait for the disk.
-const SyncedAtOnce = 64
+// They take at most an eighth of the descriptors that the process may have.
+var SyncedAtOnce = sync.OnceValue(func() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // it cannot fail
+	return int(min(max(limit.Cur/8, 1), 64))
+})
 
 // SyncAndClose returns when some files are on the disk. It closes them all, whatever fails.
 //

@@ -2,8 +2,11 @@ package hostfile
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
+
+	"golang.org/x/sys/unix"
 )
 
 // leastHole is the shortest run of zeros that CopySparse leaves unwritten.
@@ -19,6 +22,25 @@ func CopySparse(to *os.File, from io.Reader) (int64, error) {
 		err = to.Truncate(n)
 	}
 	return n, err
+}
+
+// CopyAroundHoles copies a file's first size bytes to an empty file. It neither reads nor fills holes.
+func CopyAroundHoles(to, from *os.File, size int64) error {
+	for end := int64(0); end < size; {
+		start, err := from.Seek(end, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) || start >= size {
+			break
+		} else if err != nil {
+			return err
+		}
+		if end, err = from.Seek(start, unix.SEEK_HOLE); err != nil {
+			return err
+		}
+		if _, err := io.Copy(&sparseWriter{file: to, offset: start}, io.NewSectionReader(from, start, min(end, size)-start)); err != nil {
+			return err
+		}
+	}
+	return to.Truncate(size)
 }
 
 type sparseWriter struct {

@@ -34,7 +34,7 @@ func (d *MemoryDisk) PutTree(b *Builder) Hash {
 	if d.trees == nil {
 		d.trees = map[Hash]*Tree{}
 	}
-	h := Sum(index)
+	h := d.PutFile(0, index).Content
 	d.trees[h], _ = Open(index)
 	return h
 }
@@ -73,7 +73,7 @@ func (d *MemoryDisk) ReadAt(h Hash, to []byte, offset int64) int {
 }
 
 // CanGive implements Disk.
-func (d *MemoryDisk) CanGive(h Hash) bool { return d.contents[h] != nil || d.trees[h] != nil }
+func (d *MemoryDisk) CanGive(h Hash) bool { return d.contents[h] != nil }
 
 // Content implements Disk.
 func (d *MemoryDisk) Content(h Hash) []byte {

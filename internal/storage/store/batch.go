@@ -107,8 +107,9 @@ func (b *batch) has(h image.Hash) bool {
 	b.mu.Lock()
 	_, ok := b.pending[h]
 	b.mu.Unlock()
-	if b.hold.Files(h); !ok && b.wary && b.store.removeIfDamaged(h) {
-		return false
+	if b.hold.Files(h); !ok && b.wary {
+		sound, _ := b.store.areSound(h) // one that cannot be read is replaced too
+		return sound
 	}
 	return ok || b.store.Has(h)
 }
@@ -218,7 +219,7 @@ func (b *batch) write(r io.Reader, name func() image.Hash) (h image.Hash, _ int6
 		os.Remove(tmp.Name())
 		return h, size, err
 	}
-	return h, size, b.sync(hostfile.SyncedAtOnce)
+	return h, size, b.sync(hostfile.SyncedAtOnce())
 }
 
 // add makes a file pending, unless another with its name is.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -155,6 +156,15 @@ func (c Claim) holds() (ended, open []string, _ error) {
 		}
 	}
 	return ended, open, err
+}
+
+// Listed is all that the claim lists now. It does not look inside trees.
+func (c Claim) Listed() (Needs, error) {
+	ended, open, err := c.holds()
+	if err != nil {
+		return nil, err
+	}
+	return c.read(slices.Concat(ended, open, []string{keptName})...)
 }
 
 func (c Claim) read(names ...string) (Needs, error) {

@@ -178,10 +178,10 @@ func TestSparesMakeWayForNewOnes(t *testing.T) {
 		long := time.Now().Add(time.Duration(i-3) * time.Hour)
 		check(t, os.Chtimes(Store(p).object(files[i]), long, long))
 	}
-	if p.makeRoom(blockSize, nil); len(Store(p).Lacking(files)) > 0 {
+	if p.makeRoom(blockSize, nil, evictOldest); len(Store(p).Lacking(files)) > 0 {
 		t.Fatal("spares have gone though there is room")
 	}
-	p.makeRoom(1<<60, files[1:2])
+	p.makeRoom(1<<60, files[1:2], evictOldest)
 	if lacking := Store(p).Lacking(files); !slices.Equal(lacking, []image.Hash{files[0], files[2]}) {
 		t.Errorf("of %v, %v have gone", files, lacking)
 	}

@@ -226,6 +226,18 @@ func (s Store) Contents(tree image.Hash) (hashes []image.Hash, err error) {
 	return hashes, nil
 }
 
+// PathIn describes a file of a tree for a message: by a path that it has there, or else by its hash.
+func (s Store) PathIn(tree, file image.Hash) string {
+	if t, err := s.readTree(tree); err == nil {
+		for n := range image.Node(t.Len()) {
+			if t.Content(n) == file {
+				return fmt.Sprintf("%q", t.Path(n))
+			}
+		}
+	}
+	return file.String()
+}
+
 // Files lists all that some trees consist of, each once: their indexes and their files.
 func (s Store) Files(trees ...image.Hash) (files []image.Hash, err error) {
 	seen := map[image.Hash]bool{{}: true}

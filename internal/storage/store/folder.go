@@ -58,21 +58,23 @@ func (s Store) TakeInImage(dir string) (image.Hash, error) {
 }
 
 // ImportImage is TakeInImage for a folder that may be removed next. So it also reads the files that the store had already,
-// and takes in again those that are damaged.
+// and takes in again those that are damaged, or that another process has put aside meanwhile.
 func (s Store) ImportImage(dir string) (h image.Hash, err error) {
 	for range 3 { // once more for the index, and once for the files that it names
 		if h, err = s.TakeInImage(dir); err != nil {
 			return h, err
 		}
-		if s.removeIfDamaged(h) {
+		if sound, err := s.areSound(h); err != nil {
+			return h, err
+		} else if !sound {
 			continue
 		}
 		files, err := s.Contents(h)
 		if err != nil {
 			return h, err
 		}
-		if sound := slices.DeleteFunc(slices.Clone(files), s.removeIfDamaged); len(sound) == len(files) {
-			return h, nil
+		if sound, err := s.areSound(files...); err != nil || sound {
+			return h, err
 		}
 	}
 	return h, fmt.Errorf("the store %s does not keep its files whole: set %s to a folder on another disk", s, HomeVariable)

@@ -101,5 +101,8 @@ func (s Store) Remake(nameOrDir string, tree image.Hash) bool {
 		return false
 	}
 	_, err := s.Resolve(nameOrDir)
+	if errors.Is(err, errDamaged) { // the index of the folder itself, which has now been removed
+		_, err = s.Resolve(nameOrDir)
+	}
 	return err == nil && s.IsWhole(tree)
 }

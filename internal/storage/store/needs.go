@@ -73,9 +73,12 @@ func (n Needs) Without(other Needs) Needs {
 	return n.Where(func(h image.Hash) bool { return !other.Has(h) })
 }
 
+// All lists the files, in no order.
+func (n Needs) All() []image.Hash { return slices.Collect(maps.Keys(n)) }
+
 // Trees lists those that may be indexes.
 func (n Needs) Trees() []image.Hash {
-	return slices.Collect(maps.Keys(n.Where(func(h image.Hash) bool { return n[h] != plainFile })))
+	return n.Where(func(h image.Hash) bool { return n[h] != plainFile }).All()
 }
 
 func (n Needs) records() []byte {

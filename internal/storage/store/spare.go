@@ -46,12 +46,26 @@ func (p Spare) Keep(from Store, trees []image.Hash, chipImage image.Hash) error 
 	for _, h := range ofImage {
 		leftOut[h] = true
 	}
-	return p.keepFiles(from, slices.DeleteFunc(files, func(h image.Hash) bool { return leftOut[h] }))
+	return p.keepFiles(from, slices.DeleteFunc(files, func(h image.Hash) bool { return leftOut[h] }), evictOldest)
 }
 
 // KeepUsed is Keep for single files, which an instance has read. It passes over those that the store has lost.
 // All of a host's instances read the same compiler, so they take turns.
 func (p Spare) KeepUsed(from Store, files []image.Hash) error {
+	return p.keepInTurn(from, files, evictOldest)
+}
+
+// Refill is KeepUsed, but takes only room that is free, and does not make any spare count as newer.
+func (p Spare) Refill(from Store, files []image.Hash) error {
+	return p.keepInTurn(from, Store(p).Lacking(files), evictNone)
+}
+
+// An eviction says which spares may make way for new ones.
+type eviction bool
+
+const evictOldest, evictNone eviction = true, false
+
+func (p Spare) keepInTurn(from Store, files []image.Hash, evict eviction) error {
 	lacking := slices.DeleteFunc(slices.Clone(files), func(h image.Hash) bool { return p.renew(h) || !from.Has(h) })
 	if len(lacking) == 0 {
 		return nil
@@ -65,10 +79,10 @@ func (p Spare) KeepUsed(from Store, files []image.Hash) error {
 	}
 	defer dir.Close()
 	hostfile.AwaitLock(dir, 5*time.Second) // its holder may have been stopped
-	return p.keepFiles(from, lacking)
+	return p.keepFiles(from, lacking, evict)
 }
 
-func (p Spare) keepFiles(from Store, files []image.Hash) error {
+func (p Spare) keepFiles(from Store, files []image.Hash, evict eviction) error {
 	sizeOf := func(h image.Hash) (int64, error) {
 		info, err := os.Stat(from.object(h))
 		if unlessAbsent(err) != nil {
@@ -78,7 +92,7 @@ func (p Spare) keepFiles(from Store, files []image.Hash) error {
 		}
 		return info.Size(), nil
 	}
-	return p.keep(files, sizeOf, func(fits []image.Hash) error { return from.CopyTo(Store(p), fits) })
+	return p.keep(files, evict, sizeOf, func(fits []image.Hash) error { return from.CopyTo(Store(p), fits) })
 }
 
 // keepRead is keepFiles for a file that is in memory.
@@ -87,7 +101,7 @@ func (p Spare) keepRead(h image.Hash, data []byte) error {
 		return err
 	}
 	sizeOf := func(image.Hash) (int64, error) { return int64(len(data)), nil }
-	return p.keep([]image.Hash{h}, sizeOf, func(fits []image.Hash) error {
+	return p.keep([]image.Hash{h}, evictOldest, sizeOf, func(fits []image.Hash) error {
 		if len(fits) == 0 {
 			return nil
 		}
@@ -104,7 +118,7 @@ func (p Spare) make() (made bool, _ error) {
 }
 
 // keep has those of some files copied that it lacks and has room for.
-func (p Spare) keep(files []image.Hash, sizeOf func(image.Hash) (int64, error), copyIn func([]image.Hash) error) error {
+func (p Spare) keep(files []image.Hash, evict eviction, sizeOf func(image.Hash) (int64, error), copyIn func([]image.Hash) error) error {
 	if err := Store(p).makeParts("objects", "tmp"); err != nil {
 		return unlessFull(err)
 	}
@@ -126,7 +140,7 @@ func (p Spare) keep(files []image.Hash, sizeOf func(image.Hash) (int64, error), 
 		return Store(p).Sync() // whoever put them there may not have got so far
 	}
 	booking.Lock()
-	room, fits, used := p.makeRoom(need, files), lacking[:0], int64(0)
+	room, fits, used := p.makeRoom(need, files, evict), lacking[:0], int64(0)
 	for i, h := range lacking {
 		if used+sizes[i] <= room {
 			fits, used = append(fits, h), used+sizes[i]
@@ -203,8 +217,8 @@ func (p Spare) book(how int, size int64) error {
 	return errors.Join(binary.Write(f, binary.LittleEndian, size), f.Close())
 }
 
-// makeRoom returns how much more the spares may take. If that is less than is needed, it first removes some that are not wanted.
-func (p Spare) makeRoom(need int64, wanted []image.Hash) int64 {
+// makeRoom returns how much more the spares may take. If that is less than is needed, it may first remove some that are not wanted.
+func (p Spare) makeRoom(need int64, wanted []image.Hash, evict eviction) int64 {
 	var disk unix.Statfs_t
 	if unix.Statfs(string(p), &disk) != nil || disk.Blocks == 0 {
 		return need
@@ -233,7 +247,7 @@ func (p Spare) makeRoom(need int64, wanted []image.Hash) int64 {
 	}
 	most := (free + held) / spareShare
 	for _, info := range all {
-		if held+min(need, most) > most && !keep[info.Name()] && os.Remove(Store(p).path("objects", info.Name())) == nil {
+		if evict == evictOldest && held+min(need, most) > most && !keep[info.Name()] && os.Remove(Store(p).path("objects", info.Name())) == nil {
 			held -= onDisk(info.Size())
 		}
 	}

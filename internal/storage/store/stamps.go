@@ -96,5 +96,5 @@ func (s Store) writeStamps(dir string, files []found, began time.Time) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	return s.writeError(hostfile.Write(s.stampsPath(dir), data))
+	return s.writeError(unlessAbsent(hostfile.Write(s.stampsPath(dir), data))) // Prune removes stamps, also those on their way in
 }

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 )
@@ -92,13 +93,12 @@ func TestTakeInSeesStoresToAMapping(t *testing.T) {
 
 // Linux does not tell whether another user's file has a writer.
 func TestTakeInSeesStoresOfAnotherUser(t *testing.T) {
+	need.Root(t, "to be two users")
 	const nobody = 65534
 	dir, home := t.TempDir(), t.TempDir()
 	mapped := halfWritten(t, dir)
 	check(t, errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.Chown(home, nobody, nobody)))
-	if err := syscall.Seteuid(nobody); err != nil {
-		t.Skip("it takes root to be two users: ", err)
-	}
+	check(t, syscall.Seteuid(nobody))
 	defer func() { check(t, syscall.Seteuid(os.Getuid())) }()
 	if _, err := os.Stat(dir); err != nil {
 		t.Skip(err)

@@ -138,16 +138,21 @@ func (ps Processes) Down(ctx context.Context) error {
 // seal syncs what a stopped chip has left unsynced: the names in its store, and the disks of the instances that did not stop cleanly.
 // The logs of another build are left as they are.
 func (ps Processes) seal() error {
-	if ps.Durability == instance.Power || ps.Fleeting || ps.CheckBuild() != nil || !ps.IsDescribed() {
+	if ps.Fleeting || ps.CheckBuild() != nil || !ps.IsDescribed() {
 		return nil
 	}
-	chip, ids := ps.Instances(), ps.Local()
+	chip := ps.Instances()
+	ids := slices.DeleteFunc(ps.Local(), func(id int) bool {
+		return hostfile.Exists(ps.Process(id).SealMark()) || !hostfile.Exists(chip.Dir(id))
+	})
+	if ps.Durability == instance.Power {
+		instance.NameEnds(chip, ids)
+		return nil
+	}
 	failures := make([]error, len(ids))
 	_ = parallel.Each(len(ids), 16, func(i int) error {
-		if mark := ps.Process(ids[i]).SealMark(); !hostfile.Exists(mark) && hostfile.Exists(chip.Dir(ids[i])) {
-			if failures[i] = instance.Seal(chip, ids[i]); failures[i] == nil {
-				_ = hostfile.Touch(mark) // without it, the next `down` only does the same again
-			}
+		if failures[i] = instance.Seal(chip, ids[i]); failures[i] == nil {
+			_ = hostfile.Touch(ps.Process(ids[i]).SealMark()) // without it, the next `down` only does the same again
 		}
 		return nil
 	})

@@ -26,6 +26,8 @@ type Target struct {
 	Path string
 	// Dir is the directory that has the name. It is zero if it need not be checked.
 	Dir FileID
+	// Fills, in a change of names, is the mode of a read-only Dir that the job may change all the same. Otherwise it is 0.
+	Fills uint32
 	// Handle is 0 if nothing is there.
 	Handle Handle
 	Seen   State
@@ -39,6 +41,8 @@ type Target struct {
 	Overtaken bool
 	// Content, if it is not zero, names the bytes of the version that was seen.
 	Content image.Hash
+	// Held says that guests have had the file open ever since a server held it. So no other at its Path will do for an Append.
+	Held bool
 }
 
 // An Op is a kind of Change.
@@ -117,10 +121,14 @@ type Change struct {
 	// Awaited says that the change has not happened on the chip, and may fail. A server ignores that if an earlier one may have made it.
 	Awaited bool
 	Stake   Stake
+	// Afresh says that it is to be tried on the host, though that has refused another job's changes of File.
+	Afresh bool
 	// MadeAt, in a change that is sent again, is when an earlier server said that it had met nothing of the host's. Otherwise it is 0.
 	MadeAt int64
 	// LeftCtime goes with MadeAt. It is the Ctime in which the latest such server left File, by the host's own clock, or 0.
 	LeftCtime int64
+	// Rivalled, in a change that is sent again, says that its Result had that set, or that the host has been seen to write File since.
+	Rivalled bool
 	// Generation, in a Create that is sent again, is that of its latest Result.
 	Generation Generation
 	File, To   Target
@@ -139,6 +147,8 @@ type Change struct {
 	Ctime      int64
 	LinkTarget string
 	Xattrs     image.Xattrs
+	// XattrNames, if there are any, are the only ones that SetsXattrs sets or removes.
+	XattrNames []string
 }
 
 // A Generation tells apart the files that have had one FileID, on a file system that has no times of birth. Elsewhere it is zero.
@@ -168,14 +178,13 @@ type Result struct {
 	NoRoom abi.Errno
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
 	Resend bool
+	// Rivalled says that a program on the host had File open for writing.
+	Rivalled bool
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
 	Mirrored bool
 	// Users are those of the file whose last name a Remove or a Rename has taken.
 	Users Users
 }
-
-// Undecided ends the Note for a change that a lost server or the host may have made.
-const Undecided = "if a program on the host has done the same, it and the job were each told that they had come first"
 
 // Sync asks for Synced as soon as can be. Unasked, a server syncs within a few seconds.
 type Sync struct{ Through uint64 }

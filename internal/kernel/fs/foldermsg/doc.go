@@ -12,7 +12,7 @@
 // So what it says is a logged input, and what it hears comes from committed windows: no fault can undo it.
 //
 //	server                     gateway
-//	Serve                ->
+//	Serve, Viewed        ->
 //	                     <-    Standby, if the folder has a server. Serving follows when those before it have detached
 //	                     <-    Serving, and then every Change that has not been synced
 //	Result               <-    Change
@@ -23,9 +23,11 @@
 //	Held                 <-    Hold
 //	Located              <-    Locate
 //	Probed               <-    Probe
+//	ModeProbed           <-    ProbeMode
 //	Synced               <-    Sync
 //	Listing, Synced      ->    also unasked
-//	Written, Kept        ->    only unasked, as is Restless
+//	Written, Kept        ->    only unasked, as are KeptRemoved and Restless
+//	                     <-    Guard, before a job's first Check
 //	                     <-    Idle, when the last job has let go of the folder
 //
 // The server takes messages one at a time, and answers in their order. Only Synced, and the Fetched of a large file or in a Sparse folder, may come late.
@@ -35,6 +37,7 @@
 // sends the Start or the Attach of a job, and keeps a server attached until it has Done, which waits for one.
 //
 // Paths are relative to the folder's top, which is ".". The server resolves them beneath the top, and follows no link.
+// A Link from no Path is of a file that is held.
 //
 // # What the chip knows
 //
@@ -44,7 +47,8 @@
 // Those of one look are taken in together. It sends those
 // that it has been notified of before any answer that a guest waits for. It does not echo the chip's own changes. A name that has moved is
 // reported at its new place first. If it cannot look at a directory, it says so by a Listing with an Errno, and the chip lists that
-// again before any job uses it. If the host never rests, so that no looks show one moment, it says where by Restless.
+// again before any job uses it. If the directory has gone, a Listing with no Stat goes first, with the names that it was seen to lose.
+// If the host never rests, so that no looks show one moment, it says where by Restless.
 // Differences are from what this server has told, so the chip asks for all of a directory that another folder has changed.
 //
 // Each job has a directory listed again when it first uses it, and the server then reads the directory, whatever its watch says.
@@ -76,7 +80,7 @@
 //   - If one would overwrite, cut, remove or replace another file or version than its Target has, the server first keeps the host's
 //     version under another name, and gives a Problem. Equal bytes are no conflict, and nor are an append, a write beyond
 //     the end, a directory that is there already, or the removal of what has gone, unless its Stake is Contested.
-//   - If one cannot be made, the server keeps the chip's version of that file elsewhere, sends its later changes there, and gives a Problem.
+//   - If one cannot be made, the server keeps the chip's version of that file elsewhere, and sends its later changes there until one is Afresh. Each gives a Problem.
 //   - If either leaves the server with only a part of the chip's version, it sets Resend.
 //   - If it can keep nothing, it detaches, and its client fails. The changes stay on the chip.
 //
@@ -97,7 +101,8 @@
 //     have left them, or left them half way, it is finished. Otherwise it is made as in a conflict.
 //     What a Contested Create makes has the sticky bit until the ledger has its id, so it is never taken for the host's, nor that for it.
 //     On the ledger's mount, a Link or the Remove of a file is a rename from or to a private name, which shows whether it was made.
-//     Any other Contested change whose effect is there gives a Note, since the host may have made it.
+//     Any other Contested change, and an Append, is made by a process that outlives the server and writes a receipt.
+//     If that was killed too, one whose effect is there gives a Problem, since the host may have made it.
 //   - The ledger is not synced with each change. If the machine has rebooted since it was written, or it is missing, every change
 //     after the last that was synced, up to Serving.Sent, is in doubt with no record of what was found. Each is made again
 //     unless its effect is there, and whatever else it would destroy is kept as in a conflict. An append is looked for at its Offset.

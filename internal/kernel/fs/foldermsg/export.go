@@ -19,6 +19,8 @@ type Behind struct {
 	Path string
 	// Served says that the changes are on their way.
 	Served bool
+	// Last is the number of the latest.
+	Last uint64
 }
 
 // GetPart asks for the first bytes of a regular file, from an offset on, that are no hole.

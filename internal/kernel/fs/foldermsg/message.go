@@ -7,7 +7,7 @@ import (
 )
 
 func init() {
-	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
+	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Shifted{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
 		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{})
 }
 
@@ -45,6 +45,8 @@ type Stat struct {
 	Mode, Links               uint32
 	Size, Atime, Mtime, Ctime int64
 	Far                       abi.FarTimes
+	// Shift has been taken off the host's Atime and Mtime.
+	Shift Shift
 	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account.
 	Denied uint8
 	// ReadOnly says that W_OK is denied because the file system is read-only.
@@ -92,16 +94,31 @@ type Serving struct {
 	Synced, Sent uint64
 	// Date is by the guests' clock.
 	Date int64
+	// Shift is the last that a server has sent. KeepShift is as in a Date, and says that that server had the same clock.
+	Shift     Shift
+	KeepShift bool
 }
 
+// A Shift is how much later a file's times are on the host than on the chip, in nanoseconds.
+type Shift int64
+
+// Shifted says that a server has gone over to another Shift than the one in Serving, or in its last Shifted.
+type Shifted struct{ By Shift }
+
 // AskDate asks for Date. A server may send it at any time after Serve.
-type AskDate struct{}
+type AskDate struct {
+	// ToCompare asks for the latest date of any kernel, as Serving has.
+	ToCompare bool
+}
 
 // Date is by the guests' clock.
 type Date struct {
 	Now int64
 	// Mounts is how many the gateway has, of all jobs and folders.
 	Mounts int
+	// KeepShift says that a job has the folder, and that no new one is about to. The Shift must not rise then, since
+	// a source would seem older than a target whose time the job has read already.
+	KeepShift bool
 }
 
 // Ping is sent back at once, whatever the server is busy with.
@@ -127,6 +144,8 @@ type List struct {
 	Whole bool
 	// Names, if there are any, are all that need be looked at. Each must be in the answer, among Entries or Gone.
 	Names []string
+	// Unclosed are those of its files whose close the chip awaits. A server that knows nothing of that tells how each stands.
+	Unclosed []FileID
 }
 
 // An Entry is a name in a directory.
@@ -161,7 +180,7 @@ type Listing struct {
 }
 
 // A Story says how a name has come to differ. It serves only for the events of guests' watches.
-type Story uint8
+type Story uint16
 
 const (
 	// MovedOut and Removed say how it has lost the file that it had.
@@ -171,10 +190,18 @@ const (
 	MovedIn
 	// WrittenThere says that a file has been written by this name, which therefore is no mere link.
 	WrittenThere
+	// Modified and Touched say that Linux has reported a change of its bytes, and of its attributes.
+	Modified
+	Touched
+	// Closed says that a writer has closed it, and Unclosed that one may yet. The name is then reported again, changed or not.
+	Closed
+	Unclosed
+	// LeftClosed says that a writer had just closed the file that it has lost.
+	LeftClosed
 )
 
-// Restless comes unasked, and replaces the last. The host has changed these directories since they were looked at, and what follows
-// may show later changes. So each call that uses one of their names must wait for a Check of its own.
+// Restless comes unasked, and replaces the last. The chip may lack changes of these directories and held files, and what follows
+// may show later ones. So each call that uses such a file, or a name of such a directory, must wait for a Check of its own.
 type Restless struct{ Dirs []FileID }
 
 // Fetch asks for the bytes of a regular file, in whatever version it has now.

@@ -202,7 +202,7 @@ func (f *find) Serve(t *node.Task) (any, error) {
 			return nil, t.Forward(name.Home)
 		}
 		s := state.sockets[name]
-		if s == nil || f.network != nil && (s.network == nil || s.network.Name != *f.network && s.network.Outer != *f.network) {
+		if s == nil || f.network != nil && !s.network.Includes(*f.network) {
 			continue
 		}
 		this := found{s.name, s.own, s.listening, s.identity, s.options.clone()}

@@ -39,7 +39,7 @@ type gateway struct {
 
 // OpenNetwork is called at a new job's anchor. The result is for the sockets that the job makes.
 func OpenNetwork(n *node.Node, job uint64, rules netmsg.Rules) *netmsg.Rules {
-	rules.Name, rules.Outer = n.NewName(), node.Name{}
+	rules.Name, rules.Outer = n.NewName(), nil
 	state := part.Of(n)
 	state.routers = append(state.routers, &router{job: job, rules: &rules, connections: map[node.Name]*gateway{}})
 	return &rules
@@ -51,7 +51,7 @@ func JoinNetworks(own, outer *netmsg.Rules) *netmsg.Rules {
 		return own
 	}
 	joined := *own
-	joined.Allowed, joined.Outer, joined.OuterFrom = slices.Concat(own.Allowed, outer.Allowed), outer.Name, len(own.Allowed)
+	joined.Allowed, joined.Outer = slices.Concat(own.Allowed, outer.Allowed), outer
 	for i, route := range own.Allowed { // each list has given its names addresses from 198.18.0.1 on
 		if route.Host == "" || route.IP == loopback4 {
 			continue
@@ -59,7 +59,9 @@ func JoinNetworks(own, outer *netmsg.Rules) *netmsg.Rules {
 		if same := slices.IndexFunc(outer.Allowed, func(r netmsg.Route) bool { return r.Host == route.Host }); same >= 0 {
 			joined.Allowed[i].IP = outer.Allowed[same].IP
 		} else {
-			joined.Allowed[i].IP[13]++
+			for above := outer; above != nil; above = above.Outer {
+				joined.Allowed[i].IP[14] += 2 // a list has up to 256 names
+			}
 		}
 	}
 	return &joined

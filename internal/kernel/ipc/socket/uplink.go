@@ -52,10 +52,8 @@ func (s *socket) dial(n *node.Node, to Address, rule int) {
 	s.join(far)
 	far.join(s)
 	s.retrying, s.unreported = true, true
-	u := &uplink{name: far.name, network: s.network.Name, near: s, far: far, deadline: n.Now() + synTimeout}
-	if s.network.Outer != (node.Name{}) && rule >= s.network.OuterFrom {
-		u.network, rule = s.network.Outer, rule-s.network.OuterFrom
-	}
+	u := &uplink{name: far.name, near: s, far: far, deadline: n.Now() + synTimeout}
+	u.network, rule = s.network.Origin(rule)
 	u.begin(n, netmsg.Packet{Kind: netmsg.Open, Rule: rule})
 }
 

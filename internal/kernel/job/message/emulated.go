@@ -18,6 +18,8 @@ type Emulated struct {
 	CPU riscv.Extensions
 	// Release, unless it is empty, is what uname gives for the kernel's.
 	Release string
+	// Groups are the supplementary ones of the Start's User.
+	Groups []uint32
 	// Limits replace those that a job begins with, by resource.
 	Limits map[int]abi.Rlimit
 	// Ignored are the signals that the first process begins by ignoring, and Blocked is its first mask.
@@ -30,15 +32,29 @@ type Emulated struct {
 // A Descriptor is one that the client has inherited.
 type Descriptor struct {
 	Number int
-	// Path is opened again, with Flags. If it is empty, the descriptor is a copy of the lower one Of.
+	// Path is opened again, with Flags. With no Path, Nameless or Pipe, the descriptor is a copy of the lower one Of.
 	Path  string
 	Flags uint32
 	Of    int
 	// Shared says that it is a regular file, for which the client takes DescriptorCalls.
 	Shared bool
+	Offset int64
+	// Nameless is set for such a file that no path leads to.
+	Nameless *InputFile
+	// Pipe is set for anything else that cannot be opened again. The client takes DescriptorCalls for that too, of which only PollCall waits.
+	Pipe *Pipe
 }
 
-// A DescriptorCall has the client make one system call on a Shared descriptor.
+// IsCopy reports whether it is another number for Of.
+func (d Descriptor) IsCopy() bool { return d.Path == "" && d.Nameless == nil && d.Pipe == nil }
+
+// A Pipe is how the client has found such a descriptor. Events are as in DescriptorResult.
+type Pipe struct {
+	PipeID
+	Events uint32
+}
+
+// A DescriptorCall has the client make one system call on a Descriptor.
 type DescriptorCall struct {
 	Serial     uint64
 	Descriptor int
@@ -46,6 +62,8 @@ type DescriptorCall struct {
 	Size       int64
 	Whence     int
 	Bytes      []byte
+	// At, unless it is nil, is the position of a read or write that leaves the offset alone.
+	At *int64
 	// Appends is the job's O_APPEND, for a write.
 	Appends bool
 	Lock    FileLock
@@ -61,19 +79,26 @@ const (
 	SeekCall                  // by Size, from Whence
 	SyncCall
 	LockCall
-	CloseCall // of the descriptor and its copies
+	CloseCall    // of the descriptor and its copies
+	PollCall     // until the Events differ from Size
+	TruncateCall // to Size
 )
+
+// FollowsOutput reports whether another program could take the call for a sign that the job's earlier output has been written.
+func (k CallKind) FollowsOutput() bool { return k == WriteCall || k == LockCall || k == CloseCall }
 
 // A DescriptorResult answers the DescriptorCall with its Serial.
 type DescriptorResult struct {
 	Serial uint64
 	Errno  abi.Errno
-	// Offset is the description's, after the call.
-	Offset int64
+	// Offset is the description's, after the call, or else where a call with At has ended. Size and Mtime are the file's.
+	Offset, Size, Mtime int64
 	// Changed says that the file is not as the last call left it, so the job may now know more of it than its folder does.
 	Changed bool
 	// Bytes have been read, or Count of them written. Obstacle is as in OutputState.
 	Bytes    []byte
 	Count    int
 	Obstacle abi.Flock
+	// Events are what poll gives for a Pipe, after the call.
+	Events uint32
 }

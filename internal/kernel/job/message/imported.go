@@ -64,8 +64,15 @@ type ReadRecords struct {
 // GetProgress asks how far clients have got with some changes that imported jobs carry. All must ask the same kernel.
 // Unless it peeks, the attachment has the record to itself until it ends.
 type GetProgress struct {
-	Key  string
+	Key  ProgressKey
 	Peek bool
+}
+
+// A ProgressKey names such changes. With a Job, it is asked for at that one's anchor, and only by its owner. Otherwise the Name has
+// a random number, which only the records of the jobs that carry the changes give away.
+type ProgressKey struct {
+	Name string
+	Job  JobID
 }
 
 // Progress is such a record, which only clients can interpret. From a client it replaces the one that the chip has.

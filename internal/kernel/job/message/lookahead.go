@@ -2,7 +2,9 @@ package message
 
 import "rookery/internal/codec"
 
-func init() { codec.Register(Taken{}, Consumed{}, RecallInput{}, WatchInput{}, InputWaits{}) }
+func init() {
+	codec.Register(Taken{}, Consumed{}, RecallInput{}, WatchInput{}, InputWaits{}, Claim{}, Claimed{})
+}
 
 // A stdin that is a pipe or a stream socket is sent ahead without being consumed on the host. The client removes bytes
 // from it only when the job has read them. Positions here count the bytes that the job reads, from all its clients.
@@ -20,9 +22,23 @@ type Taken struct {
 // Consumed tells the kernel how far the client has removed the input from its pipe. The Offset of stdin's Data says the same.
 type Consumed struct{ Position int64 }
 
+// Claim has the client consume its pipe up to Position before the job reads that, unless another program has taken some of it.
+type Claim struct{ Position int64 }
+
+// Claimed answers the Claim with that Position. A client that has not Granted it recalls the input.
+type Claimed struct {
+	Position int64
+	Granted  bool
+}
+
 // RecallInput has the kernel drop what the job has not read, with the end of the input and the client's credit.
 // The client sends no input until it has the answer. It is safe to repeat.
-type RecallInput struct{}
+type RecallInput struct {
+	// Consumed is the position of the pipe's first byte. What comes before it stays the job's.
+	Consumed int64
+	// Contended says that a program which is no client has read from the pipe.
+	Contended bool
+}
 
 // WatchInput asks for one InputWaits, once a Typed stdin has something to read. That lets a job poll it without taking a line.
 type WatchInput struct{}

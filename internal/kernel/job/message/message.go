@@ -107,7 +107,7 @@ type Start struct {
 	Input Source
 	// InputFile says more of that, if it is a regular file.
 	InputFile InputFile
-	// InputWaits is how many bytes were in that when the job was started, if it is a pipe.
+	// InputWaits is how many bytes were in that when the job was started, if it is a pipe, a socket or a device.
 	InputWaits int
 	// OutputFiles describes those of stdout and stderr that are regular files.
 	OutputFiles [Streams]*OutputFile
@@ -150,8 +150,9 @@ type Mount struct {
 	Guest    string
 	ReadOnly bool
 	// Live, unless it is zero, is the host's folder that appears there, and Dir its path. Its server must attach (package foldermsg).
-	Live foldermsg.Folder
-	Dir  string
+	Live  foldermsg.Folder
+	Dir   string
+	Terms foldermsg.Terms
 	// Offered is the Account of Live as a user has named it. The kernel sets it, and gives Live one that is only that user's.
 	Offered foldermsg.Account
 	// Volume, unless it is empty, is the name of the chip's volume that appears there.
@@ -205,7 +206,7 @@ type Exited struct {
 	Code     int
 	Signal   int
 	TimedOut bool
-	// Input is how many bytes of stdin the job's processes have read. In a regular file it is how far they have moved its offset, even backwards.
+	// Input is how many bytes of stdin the job's processes have read. In a regular file it is the Own of a last MoveOffset.
 	Input int64
 }
 
@@ -253,6 +254,8 @@ type Done struct {
 	Notes []string
 	// Problems name the files of its folders that were in conflict, or could not be changed. If there are any, the status is Failure.
 	Problems []string
+	// Borrowed has the tops of its folders whose servers have not followed its client's mounts.
+	Borrowed []foldermsg.FileID
 	// Failure, if not empty, says why the Changes are not all there.
 	Failure string
 	// Partial says that some files, which Notes name, could not be sent. They may hold what is gone from other paths.

@@ -67,13 +67,15 @@ func (e Edit) After(count int64) Edit {
 }
 
 // InspectOutput asks for the state of an OutputFile, once all that was sent before is in it, and for Length of its bytes.
-// Of Stdin it asks only for a Lock, or else for bytes.
+// Of Stdin it asks only for a Lock, or for Attributes, or else for bytes.
 type InspectOutput struct {
 	Stream   Stream
 	Position int64
 	Length   int
 	// Lock, if it is set, is to be done first.
 	Lock *FileLock
+	// Attributes set the mode and times of Stdin. The answer has their Errno.
+	Attributes []Edit
 }
 
 // A FileLock sets, clears or tests a lock of a stream that is a file, without waiting. It is safe to repeat.

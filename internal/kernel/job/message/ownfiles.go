@@ -13,15 +13,31 @@ import (
 //	client         kernel
 //	ReadView   ->
 //	           <-  View, or Refused
-//	Credit    <->  OwnTree, followed by its Changes and their Data, and then by any Unsteady, for each
+//	Credit    <->  OwnTree, followed by its Changes and their Data, by any Unsteady, and by its Stamp, for each
 //	           <-  Done
 
-func init() { codec.Register(ReadView{}, View{}, OwnTree{}, Unsteady{}) }
+func init() { codec.Register(ReadView{}, View{}, OwnTree{}, Unsteady{}, Stamp{}) }
 
-// ReadView leaves the job and its client as they are. Without Files, the View is all of the answer.
+// ReadView leaves the job and its client as they are.
 type ReadView struct {
 	Job   JobID
-	Files bool
+	Wants ViewPart
+}
+
+// A ViewPart is how much of the answer a ReadView wants.
+type ViewPart uint8
+
+// Each has more than the one before.
+const (
+	WantsView   ViewPart = iota // which is then all of the answer
+	WantsStamps                 // and Done
+	WantsFiles
+)
+
+// A Stamp sums up the versions of the files in an OwnTree.
+type Stamp struct {
+	Guest string
+	Sum   uint64
 }
 
 // A View says which files a job sees.
@@ -36,7 +52,7 @@ type View struct {
 	UID, GID uint32
 	// OwnRoot says that some of its own files are outside /job.
 	OwnRoot bool
-	// Volumes are the named ones among its Mounts.
+	// Volumes are the named ones among its Mounts. One that has been removed has no name, unless only the View is wanted.
 	Volumes []Mount
 	// Folders are where it has those of the host.
 	Folders []string
@@ -65,6 +81,16 @@ func (v *View) MoveMounts(places map[string]string, givenVar string) {
 	}
 	if now := places["/var/tmp"]; now != "/var/tmp" && now != path.Join("/", givenVar, "tmp") {
 		v.VarTmp = now
+	}
+}
+
+// ForgetVolume notes that a volume has been removed, so that no later one of its name is taken for it.
+func (v *View) ForgetVolume(name string) {
+	v.Volumes = slices.Clone(v.Volumes)
+	for i, m := range v.Volumes {
+		if m.Volume == name {
+			v.Volumes[i].Volume = ""
+		}
 	}
 }
 

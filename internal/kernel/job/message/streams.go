@@ -2,7 +2,9 @@ package message
 
 import "rookery/internal/codec"
 
-func init() { codec.Register(Data{}, End{}, Credit{}, Fetch{}, Piece{}, Measure{}, Measured{}) }
+func init() {
+	codec.Register(Data{}, End{}, Credit{}, Fetch{}, Piece{}, Measure{}, Measured{}, AwaitOutput{}, OutputWritten{})
+}
 
 // Stream names a flow of bytes.
 type Stream uint8
@@ -49,6 +51,12 @@ type Credit struct {
 	Offset int64
 }
 
+// AwaitOutput asks for an OutputWritten, once stdout and stderr have been written out so far, or have failed. It may come ahead of their Data.
+type AwaitOutput struct{ Ends [Streams]int64 }
+
+// OutputWritten answers AwaitOutput.
+type OutputWritten struct{}
+
 // A Source describes a client's stdin.
 type Source struct {
 	// Some says that it may have bytes: it is not known to be empty, and is no terminal.
@@ -59,7 +67,8 @@ type Source struct {
 	File                FileID
 	// Pipe is set if the client sends it ahead without consuming it.
 	Pipe PipeID
-	// Typed says that it is a terminal, which cannot be looked into. Unless it is the job's own, each Credit is then good for one read.
+	// Typed says that it is a terminal, another device or a socket of messages, which cannot be looked into.
+	// Unless it is the job's own terminal, each Credit is then good for one read.
 	Typed bool
 }
 

@@ -24,7 +24,10 @@ type ReadLog struct {
 }
 
 // LogBlocked tells a reader who follows, and has had everything, that the job has become Blocked.
-type LogBlocked struct{}
+type LogBlocked struct {
+	// Folders says instead that it has ended, and that its changes have yet to reach its folders.
+	Folders bool
+}
 
 // LogEnded says how long the streams were.
 type LogEnded struct{ Length [Streams]int64 }

@@ -35,6 +35,10 @@ func main() {
 		fmt.Print(extentsOf(must(os.Open(args[0]))))
 	case "write":
 		write(args[0], args[1])
+	case "link":
+		for _, name := range args[1:] {
+			check(os.Link(args[0], name))
+		}
 	case "talk":
 		for i := range 3 {
 			fmt.Fprintf(os.Stdout, "out %d \xff\n", i)
@@ -104,6 +108,22 @@ func main() {
 		write("/tmp/fetched", "")
 		await("/tmp/go")
 		fmt.Fprint(must(os.OpenFile(args[0], os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)), args[1])
+	case "hold-and-change":
+		appended := must(os.OpenFile("appended", os.O_WRONLY|os.O_APPEND, 0))
+		open := func(name string) *os.File { return must(os.OpenFile(name, os.O_RDWR, 0)) }
+		written, cut, opened := open("written"), open("cut"), open("opened")
+		must(io.ReadAll(written))
+		write("/tmp/fetched", "")
+		await("/tmp/go")
+		must(appended.WriteString("job"))
+		must(written.WriteString("job"))
+		check(cut.Truncate(0))
+		check(opened.Chmod(0o666))
+	case "hold-and-append":
+		log := must(os.OpenFile("log", os.O_WRONLY|os.O_APPEND, 0))
+		write("/tmp/fetched", "")
+		await("/tmp/go")
+		must(log.WriteString("PASS"))
 	case "leave-logger":
 		check(exec.Command("/proc/self/exe", "logger").Start())
 	case "logger":
@@ -120,6 +140,11 @@ func main() {
 		}
 		write("/root/bulk-3-large", strings.Repeat("0123456789abcdef!", 1_200_000))
 		check(os.Link("/root/bulk-0", "/var/tmp/bulk"))
+	case "sprinkle":
+		for i := range 5 {
+			write(fmt.Sprint("file-", i), "whole")
+		}
+		time.Sleep(time.Hour)
 	case "spray":
 		for i := range 3000 {
 			write(fmt.Sprint("file-", i), fmt.Sprint(i))
@@ -155,6 +180,8 @@ func main() {
 		write(args[0]+"-ballast", strings.Repeat("slow to read", 1<<20))
 		check(exec.Command("/proc/self/exe", "churn", args[0]).Start())
 		await(args[0])
+	case "leave-steps":
+		check(exec.Command("/proc/self/exe", append([]string{"steps"}, args...)...).Start())
 	case "steps":
 		for _, step := range args {
 			takeStep(strings.Fields(step))
@@ -370,6 +397,10 @@ func takeStep(words []string) {
 	case "make":
 		check(os.MkdirAll(filepath.Dir(args[0]), 0o755))
 		write(args[0], args[0])
+	case "await":
+		await(args[0])
+	case "list":
+		must(os.ReadDir(args[0]))
 	case "mv":
 		check(os.Rename(args[0], args[1]))
 	case "ln":

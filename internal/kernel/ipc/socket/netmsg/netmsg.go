@@ -26,9 +26,23 @@ type Rules struct {
 	Published []Port
 	// Name is given by the anchor, which is its home.
 	Name node.Name
-	// Outer, unless it is zero, is the network of the job that this one visits. The anchor sets it, and Allowed has its routes from OuterFrom on.
-	Outer     node.Name
-	OuterFrom int
+	// Outer, unless it is nil, is the network of the job that this one visits. The anchor sets it, and Allowed ends with its routes.
+	Outer *Rules
+}
+
+// Origin returns the network that has allowed a route, and the route's index there.
+func (r *Rules) Origin(route int) (node.Name, int) {
+	if r.Outer != nil {
+		if own := len(r.Allowed) - len(r.Outer.Allowed); route >= own {
+			return r.Outer.Origin(route - own)
+		}
+	}
+	return r.Name, route
+}
+
+// Includes reports whether a network is this one, or one that it visits. r may be nil.
+func (r *Rules) Includes(network node.Name) bool {
+	return r != nil && (r.Name == network || r.Outer.Includes(network))
 }
 
 // A Route leads to one server.

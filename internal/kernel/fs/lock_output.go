@@ -1,0 +1,56 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
+
+// A job's output reaches the host through its client, and the release of a lock in a folder through that folder's server.
+//
+// Invariant: such a lock is given up or weakened only after the client has written what the job had printed. It waits before it
+// takes the file's turn, so that a client which is stopped holds up no other lock. A change by a path waits likewise, since
+// a name may be a lock too, or a sign that the output is whole. But a job must go on under a stopped client, so that wait is brief.
+
+// AwaitOutput is served at the home of a job's name. It is answered once the job's client, if it has one, has written the
+// output so far. A brief one is also answered once the client is some seconds behind. Package job sets it.
+var AwaitOutput func(job node.Name, brief bool) node.Request
+
+// An outputWait comes before one change of a live file's locks.
+type outputWait struct {
+	begun bool
+	round node.Round
+}
+
+// step returns nil or ErrWait. ends picks the locks that the change may end.
+func (w *outputWait) step(t *node.Task, file node.Name, ends func(lock) bool) error {
+	if !w.begun {
+		w.begun = true
+		var jobs []node.Name
+		for _, l := range locksOn(t.Node, file) {
+			if ends(l) && l.Job != (node.Name{}) && !slices.Contains(jobs, l.Job) {
+				jobs = append(jobs, l.Job)
+				w.round.Ask(t, l.Job.Home, AwaitOutput(l.Job, false))
+			}
+		}
+	}
+	return w.round.Wait()
+}
+
+// awaitOutput returns nil or ErrWait. It comes before the use of a last name.
+func (p *Path) awaitOutput(t *node.Task) error {
+	job := p.caller.Printer
+	if p.purpose != toChange || p.stage != atName || p.dir.Volume.Kind != Live || job == (node.Name{}) {
+		return nil
+	}
+	round := &p.progress().printed
+	if round.Len() == 0 {
+		round.Ask(t, job.Home, AwaitOutput(job, true))
+	}
+	return round.Wait()
+}
+
+// replaces reports whether setting l takes away some of an older lock.
+func (l lock) replaces(old lock) bool {
+	return l.Owner == old.Owner && l.Type != old.Type && l.overlaps(old)
+}

@@ -1,0 +1,72 @@
+package job
+
+import (
+	"math"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*claimWait)(nil)) }
+
+// A claim is one message.Claim. Its position is among the marks, since the client may be lost before it has answered.
+// spec/rivals is the model.
+//
+// Invariant: while there is a client and an allowance, a read of a pipe returns only bytes that the client has itself removed from it.
+type claim struct {
+	position, askedAt int64
+	// recall is put off until the answer has told whose the bytes are.
+	recall *message.RecallInput
+}
+
+// claimWait is the state of a read that waits for the client.
+type claimWait struct{ grace grace }
+
+// claim returns how many of the next size bytes a read may take.
+func (in *input) claim(t *node.Task, c *caps.Call, size int) (int, error) {
+	n, l := t.Node, &in.ahead
+	w, waited := c.State.(*claimWait)
+	if !in.looksAhead() || in.client == 0 || !waited && !in.allowance.hasRoom(n) {
+		return size, nil
+	}
+	if owned := l.reported() - in.taken; l.claim == nil && (owned >= int64(size) || waited && owned > 0) {
+		return int(min(owned, int64(size))), nil
+	}
+	if !waited {
+		w = new(claimWait)
+		c.State = w
+	}
+	if w.grace.isSpent(t) {
+		return 0, abi.ERESTARTNOINTR
+	}
+	if l.claim == nil {
+		in.report(n, math.MaxInt)
+		l.claim = &claim{position: in.taken + int64(size), askedAt: n.Now()}
+		l.marks = append(l.marks, in.markAt(l.claim.position))
+		n.TellClient(in.client, message.Claim{Position: l.claim.position})
+	}
+	in.activity.Report(t, 0)
+	return 0, node.ErrWait
+}
+
+// claimed drops an answer that was not asked for.
+func (in *input) claimed(n *node.Node, m message.Claimed) {
+	l, asked := &in.ahead, in.ahead.claim
+	if asked == nil || asked.position != m.Position {
+		return
+	}
+	l.claim = nil
+	in.allowance.charge(n, asked.askedAt)
+	if m.Granted {
+		in.consumed(n, m.Position)
+	} else if len(l.marks) > 1 && l.reported() == m.Position {
+		l.marks = l.marks[:len(l.marks)-1]
+	}
+	if asked.recall != nil {
+		in.recall(n, *asked.recall)
+	}
+	in.activity.Wake()
+}

@@ -1,0 +1,85 @@
+package job
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+)
+
+// Invariant: a job gives up a lock of the host's only after its client has written what it had printed, since the next holder may
+// write to the same file or pipe. It waits for no client that it does not have.
+
+func init() {
+	codec.Register((*awaitingOutput)(nil))
+	fs.AwaitOutput = func(job node.Name, brief bool) node.Request { return &awaitingOutput{Job: job, Brief: brief} }
+}
+
+type awaitingOutput struct {
+	Job   node.Name
+	Brief bool
+	wait  outputWait
+}
+
+func (a *awaitingOutput) Serve(t *node.Task) (any, error) {
+	j := part.Of(t.Node).named[a.Job]
+	if j == nil || a.wait.step(t, j) == nil {
+		return nil, nil
+	} else if !a.Brief {
+		return nil, node.ErrWait
+	}
+	// It goes by the question, so that a client which is stopped is waited for once, and not by each call.
+	if end := min(a.wait.begunAt, j.streams.transcript.reader.delivery.askedAt) + clientGrace; t.Node.Now() < end {
+		return nil, t.WakeAt(end)
+	}
+	return nil, nil
+}
+
+// delivery is what a reader has been asked of its output, one message.AwaitOutput at a time, and has answered.
+type delivery struct {
+	asked, written [message.Streams]int64
+	askedAt        int64
+}
+
+// An outputWait is for all that the job had printed when it began.
+type outputWait struct {
+	begun   bool
+	begunAt int64
+	ends    [message.Streams]int64
+}
+
+// step returns nil or ErrWait. A job that its user wants over waits only for a moment, as its output's reader may be stuck.
+func (w *outputWait) step(t *node.Task, j *job) error {
+	n, tr := t.Node, j.streams.transcript
+	if !w.begun {
+		*w = outputWait{begun: true, begunAt: n.Now(), ends: tr.ends()}
+	}
+	r, hurried := tr.reader, j.isHurried()
+	if r == nil || j.stage > draining || hurried && n.Now() >= w.begunAt+stopGrace ||
+		r.delivery.written[message.Stdout] >= w.ends[message.Stdout] && r.delivery.written[message.Stderr] >= w.ends[message.Stderr] {
+		clear(w.ends[:])
+		return nil
+	}
+	if d := &r.delivery; d.asked == d.written {
+		d.asked, d.askedAt = tr.ends(), n.Now()
+		n.TellClient(r.client, message.AwaitOutput{Ends: d.asked})
+	}
+	if hurried {
+		_ = t.WakeAt(w.begunAt + stopGrace)
+	}
+	return j.changed.Wait(t)
+}
+
+// isHurried reports whether the user has asked for the job to be over.
+func (j *job) isHurried() bool { return j.interrupted || j.stopping != nil }
+
+func (tr *transcript) ends() [message.Streams]int64 {
+	return [message.Streams]int64{message.Stdout: tr.logs[message.Stdout].end, message.Stderr: tr.logs[message.Stderr].end}
+}
+
+func (j *job) outputWritten() {
+	if r := j.streams.transcript.reader; r != nil {
+		r.delivery.written = r.delivery.asked
+		j.changed.WakeAll()
+	}
+}

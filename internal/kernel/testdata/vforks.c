@@ -1,0 +1,5 @@
+#include <unistd.h>
+
+int main(void) {
+	if (!vfork()) _exit(0);
+}

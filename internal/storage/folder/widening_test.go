@@ -1,0 +1,89 @@
+package folder
+
+import (
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/harness/need"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/image"
+)
+
+// Each goroutine stands for the server of one of some overlapping folders.
+func TestNoServerSeesOrLeavesAWidenedMode(t *testing.T) {
+	name := t.TempDir() + "/file"
+	if err := os.WriteFile(name, nil, 0o200); err != nil {
+		t.Fatal(err)
+	}
+	f, err := systems{}.open(unix.AT_FDCWD, name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.close()
+	self() // before any thread has lost its rights
+	var servers sync.WaitGroup
+	for range 4 {
+		servers.Go(func() {
+			runtime.LockOSThread() // so the thread ends with the goroutine
+			var none [2]unix.CapUserData
+			if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]); err != nil {
+				t.Error(err)
+			}
+			for i := 0; i < 2000 && !t.Failed(); i++ {
+				open, err := reopenAsOwner(f, unix.O_RDONLY)
+				open.Close()
+				if st, _ := statAt(f.fd, ""); err != nil || st.perm() != 0o200 {
+					t.Errorf("the open gave %v, and then the mode was %o", err, st.perm())
+				}
+			}
+		})
+	}
+	servers.Wait()
+}
+
+func TestAWideningKeepsTheHostsChangeOfOtherBits(t *testing.T) {
+	g := newGateway(t, "mkdir -m 555 d")
+	d, err := systems{}.open(unix.AT_FDCWD, g.dir+"/d")
+	g.check(err)
+	defer d.close()
+	g.check(widened([]file{d}, unix.S_IWUSR, func() error {
+		g.host("chmod go-rx d")
+		return nil
+	}))
+	expect(t, "the mode", g.host("stat -c %a d"), "500\n")
+}
+
+func TestAModeThatALostServerHadWidenedIsPutBack(t *testing.T) {
+	if self().privileged {
+		need.Root(t, "to give up its privilege")
+		need.Programs(t, "setpriv")
+		again := exec.Command("setpriv", "--bounding-set=-dac_override", "--inh-caps=-all", os.Args[0], "-test.run=^"+t.Name()+"$")
+		if again.Env = append(os.Environ(), "UNPRIVILEGED=1"); os.Getenv("UNPRIVILEGED") != "" {
+			t.Skip("it cannot give up its privilege")
+		} else if said, err := again.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+		return
+	}
+	for name, change := range map[string]foldermsg.Change{
+		"an attribute": {Op: foldermsg.SetAttributes, Sets: foldermsg.SetsXattrs, Xattrs: image.MakeXattrs(map[string]string{"user.k": "v"})},
+		"a write":      {Op: foldermsg.Write, Data: []byte("new\n")},
+	} {
+		for left, want := range map[string]string{"644": "444\n", "400": "400\n"} { // the second is the host's
+			t.Run(name+" "+left, func(t *testing.T) {
+				g, c := serving(t, "echo old >a; chmod 444 a"), change
+				c.File = g.target("a")
+				g.change(&c)
+				g.keepRecords(2) // the mode and the intent
+				g.host("chmod " + left + " a")
+				expect(t, "the problem", g.serve().change(&c).Problem, "")
+				expect(t, "the mode", g.host("stat -c %a a"), want)
+			})
+		}
+	}
+}

@@ -1,0 +1,47 @@
+# Another reader of stdin
+
+**The problem.** Other programs may read a job's stdin while it runs, and on Linux each byte goes to one of them. See [K25](bugs/K25-another-reader-of-stdin.md).
+
+A read can be exact only if it waits for the host: of two runs that differ in whether another program has just read, the kernel has had the same inputs in both. A round trip was 0.9 ms, and a shell reads a byte at a time.
+
+| option | verdict |
+|---|---|
+| Wait in every read, as `rookery riscv64` does | Exact. But `while read` over 30,000 lines would take 150 s by that figure, and hours across a network |
+| Move the offset ahead, and give back what is unread before each output | Another reader that meets the end of the file meanwhile leaves no trace, so the fault stays silent |
+| Look in `/proc` for other holders of the description | Every script's shell is one |
+| Let the host always follow the job, as it did in a pipe | Never silent, but readers side by side always fail |
+| **Wait while an allowance lasts, or once another reader has been seen, and else let the host follow** | Chosen. Only this was built |
+
+The client cannot use `read(2)` on a file, since the `lseek` after it would not tell where the bytes were from. It moves the offset by one relative `lseek`, whose result does, and reads by position.
+Messages count the job's own moves apart from those of others, so each is safe to repeat on a new link. `spec/rivals` checks both protocols in 6,705 states. It was written after the code, and found no fault in it.
+
+**A mistake.** At first a read that waited for a client was not woken when that was lost. `TestAttachGoesOnInTheSamePipe` showed it.
+
+## Cost
+Single runs on three kernels and three loaded cores. Each includes the second of the allowance.
+
+| | seconds |
+|---|--:|
+| 30,000 lines through `while read x; do echo $x; done`, from a file or a pipe | 1.5 |
+| 200 MiB through a pipe into `wc -c` | 2.5 |
+| 200 MiB from a file into `cksum` | 2.7 |
+
+## Who may hurry
+A reader that first came after the allowance was spent got 125.
+
+| option | verdict |
+|---|---|
+| Delete the allowance | Built. A shell's `read` of one line of 300 KB had not ended after five minutes, which failed a test of failing disks |
+| Have a splice wait as a read does | Not built. What its write refuses could not go back into the host's pipe, so the next command would miss it in silence |
+| Keep the allowance only where `/proc` shows no other process that could read | Built, and [undone](bugs/bh3-a-holder-of-stdin-makes-reads-crawl.md). A script's shell or `timeout` counts as one, so such a job paid for every read |
+| **Leave it** | Chosen. The failure is rare, and never silent |
+
+Three jobs at one pipe then passed the turn on every 10 ms, and each turn sends up to 1 MiB anew. So in that attempt a job that kept reading kept its turn for a second.
+
+Seconds, in single runs on three kernels, on a host with a load of 300 to 440. A round trip took 2 to 9 ms there.
+
+| | now | in that attempt |
+|---|--:|--:|
+| 1,000 lines (3,893 bytes) through `while read`, from a file of the client's own | 1.2 | 1.5 |
+| the same, while the calling shell has it open too | not run | 9.4 |
+| three jobs share 25,000 reads of one pipe | 11 | 150 for two thirds |

@@ -1,0 +1,31 @@
+# ad5: after another host was lost, a host passed its `--host-memory`
+
+**How it showed.** In the audit's scene `crowded`, hosts of 384 MiB held 392 to 462 once one of four had been removed, and once 879. Each had a disk with room. So it was at 0b1bbdee.
+
+**Found by** a model that ran the audit's scenes which are in no lane, at 6d5399bb.
+
+**Cause.** There were three.
+- A page went to the disk only if the host was full when it was first used. Heaps grow later, when seats move and checkpoints are copied. So even hosts that inherited no large guest passed the limit.
+- `rookery host`, which then has 50 to 80 MiB of buffers, was not counted. Nor were the folders' server, translations, or other instances' files in memory.
+- A compiler's translation was made in 150 MiB of anonymous memory. The scene compiles in one run of three.
+
+**Fix.** Each process tells its host all that it has in memory (`instance/gauge.go`). While the sum is too much, blocks that are in use move to the disk too (`riscv/overflow.go`).
+A kernel that runs looks between its slices, and one that is at rest is woken for it. A translation of more than a thirty-second of the host's memory is made in a file on the store's disk (`jit/scratch.go`).
+
+**Test.** `TestPagesMakeWayForHeapsThatGrowLater`, `TestFramesThatAreInUseLeaveAHostThatFillsLater`, `TestFramesMakeWayForAllLivingProcesses`, `TestALargeImageIsMadeOnTheDisk`, and two scenes in the audit's lanes.
+
+**The scene** compiled in one run of three. Now `crowded` never does, and two others always do: `crowded-compile` with its store on ext4, and `crowded-on-tmpfs` as before.
+
+**A store on tmpfs** held a compiler's translation in memory twice, as it was made and as it was kept: a host of 256 MiB held 280 and more. A second reader found that the first split had left this case out.
+Such a store now takes translations only up to an eighth of `--host-memory`, and a large one is made only if it can be kept. Any other text is translated page by page, which is slower.
+With a default tmpfs and the default `--host-memory`, a quarter of the room was that bound already. `TestAStoreOnTmpfsTakesFewTranslations` checks it.
+To make it on another disk was not tried, since the store would still hold it.
+
+**Still open.** The files of such a store that instances have mapped are not counted: the image's programs, and that eighth. On crowded cores the host passed 256 MiB in 2 runs of 24, with up to 265.
+Only `smaps_rollup` tells a process's part of them, and that walks all its pages. test/open/ad5-store-on-tmpfs-passes-host-memory shows it.
+
+**Wrong guesses.** An eighth of 384 MiB was to be enough for growth that is yet to be told. Two checkpoints took 52 MiB at once, and the host held 404 for a second, so small hosts now leave 80.
+Moving every block took 2 MiB of disk for a single page, so those with under 32 stay.
+A flat table of the frames took 240 MiB for a guest with scattered pages, which `TestHogs` caught.
+
+**Cost.** A nearly full small host can have pages on the disk with no fault. They stay there until the kernel is next loaded. Each page has a pointer of 8 bytes, and a full host is read about twenty times a second.
