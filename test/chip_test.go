@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"rookery/internal/harness/rig"
 )
 
 func TestFaultCommands(t *testing.T) {
@@ -57,7 +59,7 @@ func TestFaultCommands(t *testing.T) {
 	begin(t, on(t, chip, "fault", "kill", "5")).ends(125, "no instance 5")
 
 	old := status(t, chip).Instances[4].PID
-	must(0, syscall.Kill(old, syscall.SIGKILL))(t)
+	must(0, rig.Signal(old, syscall.SIGKILL))(t)
 	if !eventually(func() bool { pid := status(t, chip).Instances[4].PID; return pid != 0 && pid != old }) {
 		t.Error("an instance that died by itself was not restarted")
 	}
@@ -106,7 +108,7 @@ func TestResume(t *testing.T) {
 
 	for _, role := range []string{"_supervisor", "_instance"} {
 		for _, pid := range processesNaming(role + "\x00" + chip.State + "\x00") {
-			must(0, syscall.Kill(pid, syscall.SIGKILL))(t)
+			must(0, rig.Signal(pid, syscall.SIGKILL))(t)
 		}
 		if role == "_supervisor" {
 			step()

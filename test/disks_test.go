@@ -73,7 +73,7 @@ func (b *book) killAll() {
 	if !eventually(func() bool {
 		pids := append(named("_supervisor"), named("_instance")...)
 		for _, pid := range pids {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // it may have ended
+			_ = rig.Signal(pid, syscall.SIGKILL) // it may have ended
 		}
 		return len(pids) == 0
 	}) {

@@ -196,7 +196,7 @@ func TestTheEmulatorThroughFaults(t *testing.T) {
 	t.Parallel()
 	chip := upWith(t, rookery(t), "--kernels", "3")
 	for name, fault := range map[string]func(){
-		"a killed server": func() { must(0, syscall.Kill(status(t, chip).FolderServer, syscall.SIGKILL))(t) },
+		"a killed server": func() { must(0, rig.Signal(status(t, chip).FolderServer, syscall.SIGKILL))(t) },
 		"a killed kernel": func() { run(t, on(t, chip, "fault", "kill", "0")) },
 	} {
 		cmd := emulatorScript(t, chip, "rookery-riscv64", "echo old >f; $Q $P/static cat f cat g write h one wait write i two wait cat f cat g; cat h i")

@@ -122,7 +122,7 @@ func TestUpReplacesASupervisorThatDiesInTheRollback(t *testing.T) {
 		return slices.ContainsFunc(processesNaming("_supervisor\x00"+b.chip.State+"\x00"), func(pid int) bool {
 			fds, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 			reads := slices.ContainsFunc(fds, func(fd string) bool { target, _ := os.Readlink(fd); return target == b.disk(0) })
-			return reads && syscall.Kill(pid, syscall.SIGKILL) == nil
+			return reads && rig.Signal(pid, syscall.SIGKILL) == nil
 		})
 	})
 	must(0, unix.Flock(int(folder.Fd()), unix.LOCK_UN))(t)

@@ -1,10 +1,11 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"syscall"
 	"testing"
+
+	"rookery/internal/harness/rig"
 )
 
 // Once the job has given up a lock with no server, the gateway is known to have none.
@@ -15,12 +16,13 @@ func TestAJobLosesANameThatTheHostWinsWhileTheServerRestarts(t *testing.T) {
 	sh.enter("ls; exec 7<held; flock 7; mkfifo /tmp/go /tmp/near; (read x </tmp/go; flock -u 7; echo >/tmp/near; set -C; true 2>/dev/null >lock) &\n")
 	sh.do(":")
 	supervisor := status(t, m.chip).Supervisor
-	must(0, errors.Join(syscall.Kill(supervisor, syscall.SIGSTOP), syscall.Kill(m.server(sh), syscall.SIGTERM)))(t)
-	defer syscall.Kill(supervisor, syscall.SIGCONT)
+	resume := must(rig.Pause(supervisor))(t)
+	defer resume()
+	must(0, rig.Signal(m.server(sh), syscall.SIGTERM))(t)
 	waitUntil(t, "the server has gone", func() bool { return status(t, m.chip).FolderServer == 0 })
 	onHost(t, dir, ": >lock")
 	m.job(t, "echo >/tmp/go; read x </tmp/near").ends(0)
-	must(0, syscall.Kill(supervisor, syscall.SIGCONT))(t)
+	resume()
 	expect(t, "the job's open", sh.do("wait $! && echo won || echo lost"), "lost\n")
 	sh.exits(0)
 }

@@ -1,11 +1,12 @@
 package test
 
 import (
-	"errors"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
+
+	"rookery/internal/harness/rig"
 )
 
 // The job still holds its lock when the folder comes back, so the new server must take it again.
@@ -117,11 +118,12 @@ func TestALockThatEndsWhileItsServerIsDeadIsReleased(t *testing.T) {
 	sh.enter("exec 7<lock; flock 7; mkfifo /tmp/go /tmp/done; (read x </tmp/go; flock -u 7; echo >/tmp/done) &\n")
 	sh.do(":")
 	supervisor := status(t, m.chip).Supervisor
-	must(0, errors.Join(syscall.Kill(supervisor, syscall.SIGSTOP), syscall.Kill(m.server(sh), syscall.SIGKILL)))(t)
-	defer syscall.Kill(supervisor, syscall.SIGCONT)
+	resume := must(rig.Pause(supervisor))(t)
+	defer resume()
+	must(0, rig.Signal(m.server(sh), syscall.SIGKILL))(t)
 	m.job(t, "echo >/tmp/go; read x </tmp/done").ends(0)
 	onHost(t, dir, "! flock -n lock true")
-	must(0, syscall.Kill(supervisor, syscall.SIGCONT))(t)
+	resume()
 	onHost(t, dir, "flock -w 60 lock true")
 	sh.exits(0)
 }
@@ -131,7 +133,7 @@ func TestAProcessThatOutlivesItsJobKeepsItsFolder(t *testing.T) {
 	m, dir := localMachine(t), t.TempDir()
 	m.job(t, "mkfifo /tmp/go; setsid sh -c 'while read x; do echo $x >>log; done <>/tmp/go' </dev/null >/dev/null 2>&1 &", "--dir", dir).ends(0)
 	old := status(t, m.chip).FolderServer
-	must(0, syscall.Kill(old, syscall.SIGKILL))(t)
+	must(0, rig.Signal(old, syscall.SIGKILL))(t)
 	waitUntil(t, "there is another server", func() bool { pid := status(t, m.chip).FolderServer; return pid != 0 && pid != old })
 	m.job(t, "echo one >/tmp/go").ends(0)
 	awaitFile(t, dir+"/log", "one\n")

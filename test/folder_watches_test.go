@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"rookery/internal/harness/rig"
 )
 
 // closeLater keeps descriptor 3 open until closeNow.
@@ -115,10 +117,10 @@ func TestAWatchIsToldOfACloseAfterALostServer(t *testing.T) {
 				t.Fatal("no process serves the folder")
 			}
 			if meanwhile {
-				must(0, syscall.Kill(server, syscall.SIGSTOP))(t)
+				must(0, rig.Signal(server, syscall.SIGSTOP))(t)
 				onHost(t, dir, closeNow)
 			}
-			must(0, syscall.Kill(server, syscall.SIGKILL))(t)
+			must(0, rig.Signal(server, syscall.SIGKILL))(t)
 			if !meanwhile {
 				onHost(t, dir, "mkdir d/new")
 				s.enter("1\n")

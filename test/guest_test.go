@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 )
@@ -67,11 +69,11 @@ func runOnHost(t *testing.T, args ...string) {
 	log := must(os.CreateTemp(scratch, ""))(t)
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
-	err := cmd.Run()
-	if cmd.Process != nil {
-		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+	must(0, cmd.Start())(t)
+	for unix.Waitid(unix.P_PID, cmd.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
 	}
-	if err != nil {
+	_ = rig.SignalGroup(cmd.Process, syscall.SIGKILL) // what it has left behind, if anything
+	if err := cmd.Wait(); err != nil {
 		t.Fatalf("%v\n%s", err, must(os.ReadFile(log.Name()))(t))
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"rookery/internal/harness/rig"
 )
 
 func TestStreamsAndStatus(t *testing.T) {
@@ -176,7 +178,7 @@ func TestRunLeavesNothing(t *testing.T) {
 			t.Errorf("a chip of 4 kernels has %d processes", n)
 		}
 		gone := func() bool { return len(processesNaming(tmp)) == 0 && len(must(os.ReadDir(tmp))(t)) == 0 }
-		_ = syscall.Kill(-cmd.Process.Pid, sig)
+		_ = rig.SignalGroup(cmd.Process, sig)
 		switch sig {
 		case 0:
 			s.enter("\n")

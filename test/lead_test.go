@@ -61,7 +61,7 @@ func TestALostServerHidesNoEditFromARunningMake(t *testing.T) {
 	skew(t, chip, time.Hour)
 	var server int
 	waitUntil(t, "status names the server", func() bool { server = status(t, chip).FolderServer; return server != 0 })
-	must(0, syscall.Kill(server, syscall.SIGKILL))(t)
+	must(0, rig.Signal(server, syscall.SIGKILL))(t)
 	job.enter("go\n")
 	job.ends(0)
 	expect(t, "the program", onHost(t, dir, "cat prog"), "new\n")

@@ -169,14 +169,12 @@ func (m *machine) killServer(sh *shell) {
 		return
 	}
 	old := m.server(sh)
-	must(0, syscall.Kill(old, syscall.SIGKILL))(sh.t)
+	must(0, rig.Signal(old, syscall.SIGKILL))(sh.t)
 	eventually(func() bool { return m.server(sh) != old })
 }
 
 func (m *machine) pauseServer(sh *shell) (resume func()) {
-	pid := m.server(sh)
-	must(0, syscall.Kill(pid, syscall.SIGSTOP))(sh.t)
-	resume = sync.OnceFunc(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
+	resume = sync.OnceFunc(must(rig.Pause(m.server(sh)))(sh.t))
 	sh.t.Cleanup(resume)
 	return resume
 }

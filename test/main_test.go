@@ -39,9 +39,16 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// binaryVariable names a build of this tree, which the tests then copy.
+const binaryVariable = "ROOKERY_TEST_BINARY"
+
 var buildBinary = sync.OnceValues(func() (rig.Binary, error) {
 	b := rig.Binary{Path: filepath.Join(scratch, "rookery")}
-	_, err := rig.Output(exec.Command("go", "build", "-o", b.Path, "rookery/cmd/rookery"))
+	build := exec.Command("go", "build", "-o", b.Path, "rookery/cmd/rookery")
+	if built := os.Getenv(binaryVariable); built != "" {
+		build = exec.Command("cp", built, b.Path)
+	}
+	_, err := rig.Output(build)
 	return b, err
 })
 
@@ -121,6 +128,7 @@ func upWith(t *testing.T, b rig.Binary, flags ...string) *rig.Chip {
 			t.Error(err)
 		}
 	})
+	noting(t, func(d *dossier) { d.chips, d.folders = append(d.chips, chip), append(d.folders, chip.State) })
 	return chip
 }
 
@@ -156,16 +164,26 @@ func unharmed(t *testing.T, chip *rig.Chip, before rig.Status) {
 	}
 }
 
-// within gives a context for so many small programs' worth of work.
+// within gives a context for so many small programs' worth of work. It ends with the test, once any evidence has been kept.
 func within(t *testing.T, programs int) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(programs)**patience)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(programs)**patience)
 	t.Cleanup(cancel)
+	d := noting(t, func(*dossier) {})
+	if t.Context().Err() != nil { // the clean-ups have begun
+		cancel()
+		return ctx
+	}
+	context.AfterFunc(t.Context(), func() {
+		d.keepIfFailed()
+		cancel()
+	})
 	return ctx
 }
 
 // run returns a command's stdout, and fails the test if the command fails.
 func run(t *testing.T, cmd *exec.Cmd) string {
 	t.Helper()
+	dawdle()
 	return must(rig.Output(cmd))(t)
 }
 

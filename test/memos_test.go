@@ -6,6 +6,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"rookery/internal/harness/rig"
 )
 
 // One instance stays away, as a broken machine would, and another crashes. Their supervisor's memos show that its disk is good.
@@ -27,7 +29,7 @@ func TestMemosOutliveTheSupervisor(t *testing.T) {
 	run(t, on(t, chip, "fault", "kill", "2"))
 	run(t, on(t, chip, "exec", "sh", "-c", "echo kept >/tmp/a"))
 	old := supervisorOf(chip)[0]
-	must(0, syscall.Kill(old, syscall.SIGKILL))(t)
+	must(0, rig.Signal(old, syscall.SIGKILL))(t)
 	if !eventually(func() bool {
 		now := supervisorOf(chip)
 		return len(now) == 1 && now[0] != old && strings.Count(onHost(t, "/proc", fmt.Sprintf("readlink %d/fd/* || true", now[0])), "memfd:memo") == 2
@@ -57,7 +59,7 @@ func TestAHostIsLostJustAfterADrain(t *testing.T) {
 	}) {
 		t.Fatal("the host was not drained")
 	}
-	must(0, syscall.Kill(victims[0], syscall.SIGKILL))(t)
+	must(0, rig.Signal(victims[0], syscall.SIGKILL))(t)
 	script := pinned + "for core in 0 1 2 3 4 5 6 7; do pinned $core cat /tmp/a; done"
 	expect(t, "what the kernels read", run(t, on(t, hosts[0], "exec", "sh", "-c", script)), strings.Repeat("kept\n", 8))
 }

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"rookery/internal/harness/rig"
 )
 
 // bashAddress is how bash names a TCP server.
@@ -67,7 +69,7 @@ func TestAttachWaitsForWhatADetachedJobHasSent(t *testing.T) {
 	chip := up(t, 3)
 	sent := run(t, on(t, chip, "attach", detach(t, chip, "--allow-net", sink, "bash", "-c", stuffer+"' 3<>"+bashAddress(sink))))
 	for _, pid := range stayingGateways(chip.State) {
-		_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
+		_ = rig.Signal(pid, syscall.SIGKILL) // it may just have ended
 	}
 	close(left)
 	expect(t, "what the server got", <-got, sent)

@@ -308,7 +308,7 @@ func TestAPauseThatCrossesAResumeEnds(t *testing.T) {
 	for range 3 {
 		pause := begin(t, on(t, chip, "fault", "pause", "0"))
 		for end := time.Now().Add(300 * time.Millisecond); time.Now().Before(end); {
-			must(0, unix.Kill(pid, unix.SIGCONT))(t)
+			must(0, rig.Signal(pid, unix.SIGCONT))(t)
 		}
 		if pause.ends(0); t.Failed() {
 			return
@@ -320,8 +320,7 @@ func TestARestartEndsWhenItsKeeperIsDrained(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, "[[cores]]\ntype = 'a'\ncount = 8\n")
 	keeper, supervisor := status(t, c.hosts[3]).Keepers[3], processesNaming("_supervisor\x00" + c.hosts[3].State + "\x00")[0]
-	must(0, unix.Kill(supervisor, unix.SIGSTOP))(t) // so that the drain comes first
-	defer unix.Kill(supervisor, unix.SIGCONT)
+	defer must(rig.Pause(supervisor))(t)() // so that the drain comes first
 	restart := begin(t, on(t, c.hosts[0], "fault", "restart", fmt.Sprint(keeper.ID)))
 	if !eventually(func() bool { return status(t, c.hosts[3]).Keepers[3].State == "down" }) {
 		t.Fatal("the keeper is not killed")

@@ -55,7 +55,7 @@ func TestAHostWithTooManyGuestsKeepsToItsMemory(t *testing.T) {
 			}
 			if name == "an heir" {
 				for _, pid := range processesNaming("\x00host\x00--state\x00" + hosts[3].State + "\x00") {
-					must(0, syscall.Kill(pid, syscall.SIGKILL))(t)
+					must(0, rig.Signal(pid, syscall.SIGKILL))(t)
 				}
 			}
 			for _, guest := range guests {

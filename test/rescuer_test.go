@@ -35,7 +35,7 @@ func TestOutputOutlivesItsRescuer(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
 		waitUntil(t, "a rescuer has started", func() bool { echo("again\n"); return len(rescuersOf(chip)) > 0 })
 		for _, pid := range rescuersOf(chip) {
-			_ = syscall.Kill(pid, signal) // it may have ended
+			_ = rig.Signal(pid, signal) // it may have ended
 		}
 		echo(fmt.Sprintln("after", signal))
 	}

@@ -53,14 +53,14 @@ func TestAHostWaitsForItsOldSupervisor(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, threeKernels)
 	old := supervisorOf(c.hosts[2])[0]
-	must(0, syscall.Kill(old, syscall.SIGSTOP))(t)
-	defer syscall.Kill(old, syscall.SIGCONT)
+	killOld := freeze(t, old)
+	defer killOld()
 	_ = c.running[2].cmd.Process.Kill()
 	_ = c.running[2].cmd.Wait()
 	c.start(2).awaitSaid("runs 1 of")
 	waitUntil(t, "the host has started a new supervisor", func() bool { return len(supervisorOf(c.hosts[2])) == 2 })
 	time.Sleep(time.Second) // for the new one to give up, if it will
-	must(0, syscall.Kill(old, syscall.SIGKILL))(t)
+	killOld()
 	if !eventually(func() bool { now := supervisorOf(c.hosts[2]); return len(now) == 1 && now[0] != old }) {
 		t.Fatal("the host has no supervisor")
 	}
@@ -71,8 +71,8 @@ func TestAKilledSupervisorIsReplaced(t *testing.T) {
 	t.Parallel()
 	chip := upWith(t, rookery(t), "--kernels", "3")
 	victim := status(t, chip).Instances[1].PID
-	must(0, syscall.Kill(supervisorOf(chip)[0], syscall.SIGKILL))(t)
-	must(0, syscall.Kill(victim, syscall.SIGKILL))(t)
+	must(0, rig.Signal(supervisorOf(chip)[0], syscall.SIGKILL))(t)
+	must(0, rig.Signal(victim, syscall.SIGKILL))(t)
 	if !eventually(func() bool { s := status(t, chip); return s.Instances[1].PID != victim && s.Whole() }) {
 		t.Error("the instance is never restarted")
 	}
@@ -83,17 +83,17 @@ func TestAChipEndsWhenAnotherTakesItsFolder(t *testing.T) {
 	chip := upWith(t, rookery(t), "--kernels", "3")
 	supervisor := supervisorOf(chip)[0]
 	old := processesNaming(chip.State + "\x00")
-	must(0, syscall.Kill(supervisor, syscall.SIGSTOP))(t) // so that it does not see the folder empty
+	resume := must(rig.Pause(supervisor))(t) // so that it does not see the folder empty
 	must(0, os.Rename(chip.State, t.TempDir()+"/old"))(t)
 	run(t, on(t, chip, "up", "--kernels", "3"))
-	must(0, syscall.Kill(supervisor, syscall.SIGCONT))(t)
+	resume()
 	for _, pid := range old {
 		if !eventually(func() bool {
 			command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 			return !strings.Contains(string(command), chip.State)
 		}) {
 			t.Errorf("process %d runs on", pid)
-			_ = syscall.Kill(pid, syscall.SIGKILL)
+			_ = rig.Signal(pid, syscall.SIGKILL)
 		}
 	}
 }

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"go/ast"
 	"go/types"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -153,4 +156,14 @@ func functionName(info *types.Info, e ast.Expr) string {
 		}
 	}
 	return ""
+}
+
+// Linux gives a pid to another process within seconds, and takes 0 for the caller's whole group.
+func TestNoTestSignalsABarePid(t *testing.T) {
+	bare := regexp.MustCompile(`\b(syscall|unix)\.Kill\(`)
+	for _, name := range must(filepath.Glob("*_test.go"))(t) {
+		if bare.Match(must(os.ReadFile(name))(t)) {
+			t.Errorf("%s signals a bare pid: use rig.Signal, rig.Pause or rig.SignalGroup", name)
+		}
+	}
 }

@@ -1,15 +1,12 @@
 package test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -48,6 +45,7 @@ type session struct {
 
 func begin(t *testing.T, cmd *exec.Cmd) *session {
 	t.Helper()
+	dawdle()
 	s := &session{t: t, cmd: cmd}
 	if cmd.Stdin == nil {
 		s.stdin = must(cmd.StdinPipe())(t)
@@ -64,6 +62,7 @@ func begin(t *testing.T, cmd *exec.Cmd) *session {
 			t.Logf("%.200q said: %.2000s", cmd.Args[1:], &s.stderr)
 		}
 	})
+	noting(t, func(d *dossier) { d.sessions = append(d.sessions, s) })
 	return s
 }
 
@@ -85,11 +84,13 @@ func (s *session) awaitSaid(text string) {
 
 func (s *session) enter(text string) {
 	s.t.Helper()
+	dawdle()
 	must(io.WriteString(s.stdin, text))(s.t)
 }
 
 // kill ends the command at once, and waits until it has gone.
 func (s *session) kill() {
+	dawdle()
 	_ = s.cmd.Process.Kill()
 	_ = s.cmd.Wait()
 }
@@ -97,6 +98,7 @@ func (s *session) kill() {
 // ends waits for the command, and checks its status and that stderr has each of some words.
 func (s *session) ends(status int, words ...string) (stdout string) {
 	s.t.Helper()
+	dawdle()
 	if errors.Is(s.cmd.Wait(), context.DeadlineExceeded) { // a host takes that SIGTERM well. Of all else the status tells
 		s.t.Errorf("%q ran on until it was stopped; stderr: %s", s.cmd.Args[1:], &s.stderr)
 	}
@@ -112,6 +114,7 @@ func (s *session) ends(status int, words ...string) (stdout string) {
 }
 
 func eventually(holds func() bool) bool {
+	dawdle()
 	for deadline := time.Now().Add(*patience); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			return false
@@ -129,6 +132,7 @@ func runInImage(t *testing.T, args ...string) *exec.Cmd {
 
 // on prepares one of rookery's commands for a chip that is up.
 func on(t *testing.T, chip *rig.Chip, command string, args ...string) *exec.Cmd {
+	noteChip(t, chip)
 	return chip.Binary.Command(within(t, 1), append([]string{command, "--state", chip.State}, args...)...)
 }
 
@@ -147,22 +151,12 @@ func onHost(t *testing.T, dir, script string) string {
 	return run(t, cmd)
 }
 
-// processesNaming lists the host's processes that have path in their arguments.
-func processesNaming(path string) (pids []int) {
-	names, _ := filepath.Glob("/proc/[0-9]*/cmdline")
-	for _, name := range names {
-		if args, _ := os.ReadFile(name); bytes.Contains(args, []byte(path)) {
-			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(name)))
-			pids = append(pids, pid)
-		}
-	}
-	return pids
-}
+var processesNaming = rig.ProcessesNaming
 
 // freeze stops a process, unless it has ended. Linux gives its pid to another within seconds of its end, so kill holds a descriptor of it.
 func freeze(t *testing.T, pid int) (kill func()) {
 	t.Helper()
-	p := must(os.FindProcess(pid))(t)
+	p := must(rig.Hold(pid))(t)
 	if err := p.Signal(syscall.SIGSTOP); !errors.Is(err, os.ErrProcessDone) {
 		must(0, err)(t)
 	}

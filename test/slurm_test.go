@@ -118,7 +118,7 @@ func signalAHostOfABatchJob(t *testing.T, host int, sig syscall.Signal) {
 		stat := must(os.ReadFile(fmt.Sprint("/proc/", pid, "/stat")))(t)
 		pid = must(strconv.Atoi(strings.Fields(string(stat[bytes.LastIndexByte(stat, ')'):]))[2]))(t)
 	}
-	must(0, syscall.Kill(pid, sig))(t)
+	must(0, rig.Signal(pid, sig))(t)
 	run(t, on(t, chip, "exec", "sh", "-c", pinned+"pinned 2 sleep 2; touch /tmp/go"))
 	batch.ends(3)
 }

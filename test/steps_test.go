@@ -289,7 +289,7 @@ func (k kill) strike(t *testing.T, chip *rig.Chip, pid int) error {
 		_, err := chip.Do(within(t, 1), "fault", "kill", fmt.Sprint(k.victim))
 		return err
 	}
-	victim, _ := os.FindProcess(pid) // it cannot fail on Linux
+	victim := must(rig.Hold(pid))(t)
 	err := victim.Kill()
 	if err == nil && !eventually(func() bool { return victim.Signal(syscall.Signal(0)) != nil }) {
 		err = fmt.Errorf("process %d does not end", pid)

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+
+	"rookery/internal/harness/rig"
 )
 
 func TestACarriedAppendFollowsAnEqualOneOfTheHosts(t *testing.T) {
@@ -22,7 +24,7 @@ func TestACarriedAppendFollowsAnEqualOneOfTheHosts(t *testing.T) {
 	server, err := strconv.Atoi(named[1])
 	check(t, err)
 	check(t, os.RemoveAll(old.state+"/folders")) // so that the next server does not find it
-	check(t, syscall.Kill(server, syscall.SIGSTOP))
+	check(t, rig.Signal(server, syscall.SIGSTOP))
 	old.guest("write", "/tmp/go", "")
 	old.contents() // the job ends once the chip has given that server up
 	check(t, shell(`printf PASS >>"$0"/log`, dir))

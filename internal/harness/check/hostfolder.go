@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rookery/internal/harness/check/wire"
+	"rookery/internal/harness/rig"
 )
 
 // One team plays in a folder of the host, so all that the others show of /tmp must hold there too. The checker itself is the
@@ -132,7 +133,7 @@ func (b *breaker) killServer() {
 	for range 1 + b.random.IntN(5) {
 		pid = b.awaitServer(pid)
 		b.rest(0, 300)
-		b.try(syscall.Kill(pid, syscall.SIGKILL))
+		b.try(rig.Signal(pid, syscall.SIGKILL))
 	}
 	b.perhapsRestart(&f)
 	b.hold(f, 0, nil)
@@ -140,8 +141,9 @@ func (b *breaker) killServer() {
 
 func (b *breaker) pauseServer() {
 	f, pid := Fault{Kind: "pause-server", What: "pause the folders' server", Start: b.now()}, b.awaitServer(0)
-	b.try(syscall.Kill(pid, syscall.SIGSTOP))
-	defer syscall.Kill(pid, syscall.SIGCONT)
+	resume, err := rig.Pause(pid)
+	defer resume()
+	b.try(err)
 	b.perhapsRestart(&f)
 	b.hold(f, time.Duration(1+b.random.IntN(4))*time.Second, nil)
 }

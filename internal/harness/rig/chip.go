@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path"
@@ -56,7 +57,12 @@ type Binary struct {
 func (b Binary) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, b.Path, args...)
 	cmd.Env = append(os.Environ(), b.Env...)
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.Cancel = func() error {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			log.Printf("the harness ends %.300q, whose time is up: SIGTERM now, and SIGKILL in %v", args, cmd.WaitDelay)
+		}
+		return cmd.Process.Signal(syscall.SIGTERM)
+	}
 	cmd.WaitDelay = 3 * time.Second
 	return cmd
 }
