@@ -228,48 +228,18 @@ func (c Chip) callFromOutside(ctx context.Context, host int, req request) (net.C
 
 var errWayChanged = errors.New("the way to the host has changed")
 
-// callByAny tries several ways to a host, and returns the first that works. Each is begun a gap after the one before,
-// or when that has failed. The error is the first way's, unless the host itself has given one: no other way would do better.
+// callByAny tries several ways to a host, and returns the first that works.
+// The error is the first way's, unless the host itself has given one: no other way would do better.
 func (c Chip) callByAny(ctx context.Context, host int, ways []int, gap time.Duration, req request) (net.Conn, int, error) {
-	type result struct {
-		conn  net.Conn
-		place int
-		err   error
+	call := func(ctx context.Context, i int) (net.Conn, error) { return c.callVia(ctx, ways[i], host, req) }
+	conn, i, err := firstToConnect(ctx, len(ways), gap, call, func(err error) bool {
+		var answer hostError
+		return errors.As(err, &answer) && answer.host == host
+	})
+	if i == noneAnswered {
+		return nil, direct, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	results, errs := make(chan result), make([]error, len(ways))
-	over := make(chan struct{})
-	defer cancel()
-	defer close(over)
-	for begun, failed := 0, 0; failed < len(ways); {
-		var next <-chan time.Time
-		if place := begun; place < len(ways) {
-			begun, next = begun+1, time.After(gap)
-			go func() {
-				conn, err := c.callVia(ctx, ways[place], host, req)
-				select {
-				case results <- result{conn, place, err}:
-				case <-over:
-					if err == nil {
-						conn.Close()
-					}
-				}
-			}()
-		}
-		select {
-		case <-next:
-		case r := <-results:
-			if r.err == nil {
-				return r.conn, ways[r.place], nil
-			}
-			var answer hostError
-			if errors.As(r.err, &answer) && answer.host == host {
-				return nil, ways[r.place], r.err
-			}
-			errs[r.place], failed = r.err, failed+1
-		}
-	}
-	return nil, direct, errs[0]
+	return conn, ways[i], err
 }
 
 // dialVia returns a connection to a host's port, on which TLS has yet to begin.
@@ -277,7 +247,7 @@ func (c Chip) dialVia(ctx context.Context, via, host int, patience time.Duration
 	if via != direct {
 		return c.callVia(ctx, direct, via, request{Relay: &host, Patience: patience, Client: forClient})
 	}
-	conn, err := (&net.Dialer{Control: giveUpAfter(patience)}).DialContext(ctx, "tcp", c.Hosts[host])
+	conn, err := dialTCP(ctx, c.Hosts[host], patience)
 	if err != nil {
 		return nil, err
 	}
