@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"rookery/internal/harness/bench"
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
+	"rookery/internal/storage/store"
 )
 
 // largeWorkloads cannot be made small, so only `rookery bench` runs them, and checks their outputs. ninja and configure take
@@ -122,3 +124,12 @@ func TestDemo(t *testing.T) {
 
 // Every test that needs the image makes it if it is missing. test.sh runs this one early, so that none has to.
 func TestTheDebianImageIsMade(t *testing.T) { debian(t) }
+
+// test.sh runs this one early too, since it gives later tests no network.
+func TestSourcesAreFetched(t *testing.T) {
+	rookery(t)
+	need.Programs(t, "apt-get")
+	for _, name := range []string{"lua5.4", "zlib"} {
+		must(rig.Sources(t.Context(), must(store.Default())(t), name))(t)
+	}
+}

@@ -88,9 +88,10 @@ func TestAFailedTestKeepsItsEvidence(t *testing.T) {
 		s.await("last words")
 		t.Fatal("on purpose")
 	}
+	rookery(t)
 	kept := t.TempDir()
 	cmd := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
-	cmd.Env = append(os.Environ(), failing+"=1", rig.EvidenceVariable+"="+kept, binaryVariable+"="+rookery(t).Path)
+	cmd.Env = append(os.Environ(), failing+"=1", rig.EvidenceVariable+"="+kept)
 	if said, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(said), "evidence: "+kept) {
 		t.Fatalf("the test that fails ended with %v, and said:\n%s", err, said)
 	}

@@ -22,7 +22,7 @@ import (
 	"rookery/internal/storage/store"
 )
 
-// imageName is the Debian image that the tests make in the user's store, once.
+// imageName is the Debian image that the tests make in the store, once.
 const imageName = "rookery-test-git"
 
 // patience is how long one small program may take before it counts as hung. It is no measure of speed.
@@ -39,17 +39,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// binaryVariable names a build of this tree, which the tests then copy.
-const binaryVariable = "ROOKERY_TEST_BINARY"
-
 var buildBinary = sync.OnceValues(func() (rig.Binary, error) {
 	b := rig.Binary{Path: filepath.Join(scratch, "rookery")}
-	build := exec.Command("go", "build", "-o", b.Path, "rookery/cmd/rookery")
-	if built := os.Getenv(binaryVariable); built != "" {
-		build = exec.Command("cp", built, b.Path)
-	}
-	_, err := rig.Output(build)
-	return b, err
+	return b, rig.BuildOnce("rookery", b.Path, rig.Build)
 })
 
 // rookery returns the binary, built from this tree.

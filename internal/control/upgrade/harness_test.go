@@ -72,7 +72,7 @@ func doomedUpgrade() {
 
 // built returns a function that gives the path of a program, which is made once.
 func built(name string, build func(path string) error) func(*testing.T) string {
-	once := sync.OnceValue(func() error { return build(filepath.Join(scratch, name)) })
+	once := sync.OnceValue(func() error { return rig.BuildOnce(name, filepath.Join(scratch, name), build) })
 	return func(t *testing.T) string {
 		t.Helper()
 		if testing.Short() {
@@ -95,7 +95,7 @@ func shell(script string, args ...string) error {
 }
 
 var (
-	thisVersion = built("rookery", func(path string) error { return shell(`go build -o "$0" rookery/cmd/rookery`, path) })
+	thisVersion = built("rookery", rig.Build)
 	guest       = built("guest", func(path string) error {
 		_, err := rig.Output(rig.GoForGuests(context.Background(), "build", "-o", path, "./testdata/guest"))
 		return err

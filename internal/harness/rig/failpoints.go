@@ -11,8 +11,10 @@ import (
 // BuildWithFailpoints builds rookery into dir with every failpoint compiled in, and none switched on.
 func BuildWithFailpoints(dir string) (Binary, error) {
 	b := Binary{Path: filepath.Join(dir, "rookery")}
-	_, err := Output(exec.Command("go", "build", "-tags", failpoint.Tag, "-o", b.Path, "rookery/cmd/rookery"))
-	return b, err
+	return b, BuildOnce("failpoints", b.Path, func(path string) error {
+		_, err := Output(exec.Command("go", "build", "-tags", failpoint.Tag, "-o", path, "rookery/cmd/rookery"))
+		return err
+	})
 }
 
 // BuildTestsWithFailpoints does the same for the tests of a package. They expect to be run in its folder.

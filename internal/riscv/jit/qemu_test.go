@@ -26,18 +26,7 @@ import (
 //
 //	go test ./internal/riscv/jit -run Qemu10 -seeds 2000 -timeout 0
 func TestAgreesWithQemu10(t *testing.T) {
-	if testing.Short() {
-		t.Skip("downloads qemu-user")
-	}
-	need.Programs(t, "apt-get", "dpkg-deb")
-	s, err := images.Default()
-	if err != nil {
-		t.Fatal(err)
-	}
-	qemu, err := rig.NewestQemu(t.Context(), s)
-	if err != nil {
-		t.Fatal(err)
-	}
+	qemu := fetchQemu10(t)
 	for seed := range seeds.Each(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -410,3 +399,22 @@ func (x *exam) mark(t *testing.T, name string, got []byte, reference string, wan
 	}
 	t.Fatalf("%s differs from %s", name, reference)
 }
+
+func fetchQemu10(t *testing.T) string {
+	if testing.Short() {
+		t.Skip("downloads qemu-user")
+	}
+	need.Programs(t, "apt-get", "dpkg-deb")
+	s, err := images.Default()
+	if err != nil {
+		t.Fatal(err)
+	}
+	qemu, err := rig.NewestQemu(t.Context(), s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return qemu
+}
+
+// test.sh runs this one early, since it gives later tests no network.
+func TestQemu10IsFetched(t *testing.T) { fetchQemu10(t) }

@@ -6,22 +6,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 )
-
-// slow is the time from which a test is listed.
-const slow = 20 * time.Second
 
 // An event is a line of `go test -json`. One without a Test is about the whole package.
 type event struct {
-	Time                          time.Time
 	Action, Package, Test, Output string
-}
-
-// A run is a test or a package that has not ended yet.
-type run struct {
-	start  time.Time // not counting the wait for its turn
-	output strings.Builder
 }
 
 // A report counts tests and subtests alike.
@@ -29,12 +18,12 @@ type report struct {
 	passed, failed, skipped int
 	failures                []string // the names of the tests that failed
 	text                    strings.Builder
-	running                 map[string]*run
+	running                 map[string]*strings.Builder // the output of each test or package that has not ended
 }
 
 // summarize makes a report from a command's output and the way it ended.
 func summarize(output []byte, ending error) *report {
-	r := &report{running: map[string]*run{}}
+	r := &report{running: map[string]*strings.Builder{}}
 	sawEvents := false
 	for line := range strings.Lines(string(output)) {
 		var e event
@@ -48,7 +37,7 @@ func summarize(output []byte, ending error) *report {
 	}
 	// A panic or a timeout leaves tests without an end, and its stacks are in the output of one of them.
 	for _, name := range slices.Sorted(maps.Keys(r.running)) {
-		fmt.Fprintf(&r.text, "UNFINISHED %s\n%s", name, r.running[name].output.String())
+		fmt.Fprintf(&r.text, "UNFINISHED %s\n%s", name, r.running[name].String())
 	}
 	switch {
 	case ending != nil && r.failed == 0:
@@ -70,14 +59,12 @@ func (r *report) add(e event) {
 	}
 	name := strings.TrimSpace(strings.TrimPrefix(e.Package, "rookery/") + " " + e.Test)
 	if r.running[name] == nil {
-		r.running[name] = &run{start: e.Time}
+		r.running[name] = &strings.Builder{}
 	}
 	switch current := r.running[name]; e.Action {
-	case "cont":
-		current.start = e.Time
 	case "output":
 		if !isFraming(e.Output) {
-			current.output.WriteString(e.Output)
+			current.WriteString(e.Output)
 		}
 	case "pass", "fail", "skip":
 		delete(r.running, name)
@@ -85,12 +72,12 @@ func (r *report) add(e event) {
 	}
 }
 
-// label names a step and its first failures, so that the last lines of a run say what to run again.
-func (r *report) label(step string) string {
+// label names a job and its first failures, so that the last lines of a run say what to run again.
+func (r *report) label(name string) string {
 	if len(r.failures) == 0 {
-		return step
+		return name
 	}
-	return step + ": " + strings.Join(r.failures[:min(len(r.failures), 5)], " ")
+	return name + ": " + strings.Join(r.failures[:min(len(r.failures), 5)], " ")
 }
 
 // isFraming reports whether a line only repeats what the events say.
@@ -99,14 +86,9 @@ func isFraming(line string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(strings.TrimSpace(line), prefix) })
 }
 
-func (r *report) end(name string, ended *run, e event) {
-	// The event's own figure leaves out the time of parallel subtests.
-	took := e.Time.Sub(ended.start)
-	if took >= slow && e.Test != "" && !strings.Contains(e.Test, "/") {
-		fmt.Fprintf(&r.text, "%4.0f s %s\n", took.Seconds(), name)
-	}
-	if e.Action == "fail" {
-		fmt.Fprintf(&r.text, "FAIL %s\n%s", name, ended.output.String())
+func (r *report) end(name string, ended *strings.Builder, e event) {
+	if e.Action == "fail" && (e.Test != "" || strings.TrimSpace(ended.String()) != "FAIL") {
+		fmt.Fprintf(&r.text, "FAIL %s\n%s", name, ended.String())
 	}
 	if e.Test == "" {
 		return
@@ -119,6 +101,8 @@ func (r *report) end(name string, ended *run, e event) {
 		r.failures = append(r.failures, e.Test)
 	case "skip":
 		r.skipped++
-		fmt.Fprintf(&r.text, "SKIP %s: %s\n", name, strings.TrimSpace(ended.output.String()))
+		if why := strings.TrimSpace(ended.String()); !strings.HasSuffix(why, ": runs real chips") { // as -short asks
+			fmt.Fprintf(&r.text, "SKIP %s: %s\n", name, why)
+		}
 	}
 }

@@ -4,12 +4,11 @@ import (
 	"encoding/json"
 	"errors"
 	"testing"
-	"time"
 )
 
 func TestSummarize(t *testing.T) {
-	at := func(second int64, action, test, output string) string {
-		line, err := json.Marshal(event{Time: time.Unix(second, 0), Action: action, Package: "rookery/p", Test: test, Output: output})
+	at := func(action, test, output string) string {
+		line, err := json.Marshal(event{Action: action, Package: "rookery/p", Test: test, Output: output})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -24,15 +23,14 @@ func TestSummarize(t *testing.T) {
 	}{
 		{"a linter that passes", "", nil, [3]int{1, 0, 0}, ""},
 		{"a linter that fails", "a.go\n", failure, [3]int{0, 1, 0}, "a.go\nFAIL exit status 1\n"},
-		{"a quick test", at(0, "output", "A", "log\n") + at(1, "pass", "A", ""), nil, [3]int{1, 0, 0}, ""},
-		{"a slow test", at(0, "run", "A", "") + at(100, "cont", "A", "") + at(120, "pass", "A", ""), nil, [3]int{1, 0, 0}, "  20 s p A\n"},
-		{"a skip", at(0, "output", "A", "  needs root\n") + at(0, "output", "A", "--- SKIP: A\n") + at(0, "skip", "A", ""), nil,
+		{"a test that passes", at("output", "A", "log\n") + at("pass", "A", ""), nil, [3]int{1, 0, 0}, ""},
+		{"a skip", at("output", "A", "  needs root\n") + at("output", "A", "--- SKIP: A\n") + at("skip", "A", ""), nil,
 			[3]int{0, 0, 1}, "SKIP p A: needs root\n"},
-		{"a failure", at(0, "output", "A", "wrong\n") + at(0, "fail", "A", "") + at(0, "fail", "", ""), failure,
+		{"a failure", at("output", "A", "wrong\n") + at("fail", "A", "") + at("fail", "", ""), failure,
 			[3]int{0, 1, 0}, "FAIL p A\nwrong\nFAIL p\n"},
-		{"a timeout", at(0, "pass", "A", "") + at(0, "output", "B", "panic\n") + at(0, "fail", "", ""), failure,
+		{"a timeout", at("pass", "A", "") + at("output", "B", "panic\n") + at("fail", "", ""), failure,
 			[3]int{1, 1, 0}, "FAIL p\nUNFINISHED p B\npanic\nFAIL exit status 1\n"},
-		{"a pattern that matches no test", at(0, "pass", "", ""), nil, [3]int{0, 1, 0}, "FAIL no test has run\n"},
+		{"a pattern that matches no test", at("pass", "", ""), nil, [3]int{0, 1, 0}, "FAIL no test has run\n"},
 		{"a build that fails", `{"Action":"build-output","Output":"syntax error\n"}` + "\n", failure,
 			[3]int{0, 1, 0}, "syntax error\nFAIL exit status 1\n"},
 	} {
