@@ -18,7 +18,7 @@ import (
 )
 
 // Name is the release that this source is, or leads up to.
-const Name = "0.3.0"
+const Name = "0.4.0"
 
 // First is the first release. It identified itself by Go's build id, kept no copy of its binary, and had no `export`.
 const First = "0.1.0"
@@ -26,7 +26,7 @@ const First = "0.1.0"
 // Second is the release whose `export` left some things out.
 const Second = "0.2.0"
 
-// Version is Name and a hash of the source, as in 0.3.0+5f3a9c0e12d47b86.
+// Version is Name and a hash of the source, as in 0.4.0+5f3a9c0e12d47b86.
 var Version = sync.OnceValue(func() string {
 	sum, err := hashSource(rookery.Source)
 	if err != nil {

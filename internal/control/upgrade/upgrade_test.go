@@ -20,6 +20,10 @@ func eachOldVersion(t *testing.T, test func(t *testing.T, old string, flags ...s
 		t.Parallel()
 		test(t, secondVersion(t))
 	})
+	t.Run("third release", func(t *testing.T) {
+		t.Parallel()
+		test(t, thirdVersion(t))
+	})
 	t.Run("later release", func(t *testing.T) {
 		t.Parallel()
 		test(t, otherVersion(t))
