@@ -55,9 +55,10 @@ func TestAnUpdateUnderALostLockIsAConflict(t *testing.T) {
 	})
 }
 
-// hostLocks returns Linux's lines for the locks on the file "lock".
+// hostLocks returns Linux's lines for the locks on the file "lock". In a pid namespace, /proc/locks leaves out one that
+// a process took which has died since, but the descriptor that holds it still has its line.
 func hostLocks(t *testing.T, dir string) string {
-	return onHost(t, dir, `grep ":$(stat -c %i lock) " /proc/locks || :`)
+	return onHost(t, dir, `echo /proc/locks /proc/[0-9]*/fdinfo/* | xargs grep -hs ":$(stat -c %i lock) " || :`)
 }
 
 // Nothing of the host's competes, so no loss of the server may cost an update, give two jobs one lock, or leave one behind.

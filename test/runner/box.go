@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -161,15 +162,19 @@ func raiseLoopback() error {
 // A child keeps its pid until it is reaped here, so no signal can reach a stranger.
 func endChildren() {
 	for {
+		reaped, err := unix.Wait4(-1, nil, unix.WNOHANG, nil)
+		if errors.Is(err, unix.ECHILD) {
+			return
+		}
+		if reaped != 0 {
+			continue
+		}
 		for _, p := range processes() {
 			if p.parent == os.Getpid() {
 				_ = unix.Kill(p.pid, unix.SIGKILL)
 			}
 		}
-		_, err := unix.Wait4(-1, nil, 0, nil)
-		if errors.Is(err, unix.ECHILD) {
-			return
-		}
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 
