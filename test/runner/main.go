@@ -12,6 +12,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -31,6 +32,7 @@ type options struct {
 	mode, pattern string
 	folder, store string
 	timesFile     string
+	skip          *regexp.Regexp
 	race          bool
 	runs, crowd   int
 	hardships     []hardship
@@ -38,9 +40,12 @@ type options struct {
 }
 
 func parseOptions(args []string) (options, error) {
-	o := options{mode: "all", hardships: hardships}
+	o := options{mode: "all", crowd: 1, hardships: hardships}
 	if len(args) > 0 && !strings.HasPrefix(args[0], "-") {
 		o.mode, args = args[0], args[1:]
+	}
+	if o.mode == "hunt" {
+		o.crowd = 3
 	}
 	flags := flag.NewFlagSet("test.sh", flag.ExitOnError)
 	flags.Usage = func() {
@@ -50,10 +55,14 @@ func parseOptions(args []string) (options, error) {
 	flags.StringVar(&o.store, "store", "", "the store's `folder`. Without it a whole run makes a new one, and the others use yours")
 	flags.StringVar(&o.timesFile, "times", "", "write each test's cores, seconds and seconds of CPU to this `file`")
 	flags.StringVar(&o.folder, "in", "", "only and hunt: keep to the package in this `folder`, such as test")
+	flags.Func("skip", "only and hunt: leave out the tests whose names match this `pattern`", func(text string) (err error) {
+		o.skip, err = regexp.Compile(text)
+		return err
+	})
 	flags.BoolVar(&o.race, "race", false, "only and hunt: use the race detector, with -short")
 	flags.DurationVar(&o.patience, "patience", 0, "only and hunt: when the tests of ./test call a small program hung, if not after 5m")
 	flags.IntVar(&o.runs, "runs", len(hardships), "hunt: the runs of each test")
-	flags.IntVar(&o.crowd, "crowd", 3, "hunt: the tests that share each core")
+	flags.IntVar(&o.crowd, "crowd", o.crowd, "only and hunt: the tests in real time that share each core")
 	flags.Func("with", fmt.Sprintf("hunt: the `hardships` that the runs take in turn, with commas between, of %v", hardships), func(list string) error {
 		o.hardships = nil
 		for word := range strings.SplitSeq(list, ",") {
@@ -75,8 +84,8 @@ func parseOptions(args []string) (options, error) {
 		return o, errors.New(usage + "./test.sh -h lists the flags")
 	case o.runs < 1, o.crowd < 1:
 		return o, errors.New("-runs and -crowd must be at least 1")
-	case !selects && (o.folder != "" || o.race || o.patience != 0):
-		return o, errors.New("-in, -race and -patience are for only and hunt")
+	case !selects && (o.folder != "" || o.skip != nil || o.race || o.patience != 0 || o.crowd != 1):
+		return o, errors.New("-in, -skip, -race, -patience and -crowd are for only and hunt")
 	}
 	return o, nil
 }

@@ -104,7 +104,7 @@ func (r *runner) runOnce(checks, tests []job, subtests string) {
 	} else {
 		r.prepare(first)
 	}
-	r.stage("tests in real time", pool{withinMemory(r.cores), 1}, timed)
+	r.stage("tests in real time", pool{withinMemory(r.cores), r.crowd}, timed)
 }
 
 func (r *runner) prepare(first []job) bool {
@@ -155,13 +155,16 @@ func (r *runner) matching(kinds ...kind) (tests []job, subtests string, err erro
 	if err != nil {
 		return nil, "", err
 	}
+	matches := func(test string) bool {
+		return pattern.MatchString(test) && (r.skip == nil || !r.skip.MatchString(test))
+	}
 	candidates, err := folders(kinds...)
 	if err != nil {
 		return nil, "", err
 	}
 	var suites []suite
 	for _, folder := range candidates {
-		if (r.folder == "" || filepath.Clean(r.folder) == folder) && slices.ContainsFunc(declaredTests(folder), pattern.MatchString) {
+		if (r.folder == "" || filepath.Clean(r.folder) == folder) && slices.ContainsFunc(declaredTests(folder), matches) {
 			suites = append(suites, suite{folder, r.race})
 		}
 	}
@@ -169,7 +172,7 @@ func (r *runner) matching(kinds ...kind) (tests []job, subtests string, err erro
 		return nil, "", fmt.Errorf("no test that %s can run matches %q", r.mode, top)
 	}
 	tests, err = r.build(suites)
-	return slices.DeleteFunc(tests, func(j job) bool { return !j.first && !pattern.MatchString(j.test) }), subtests, err
+	return slices.DeleteFunc(tests, func(j job) bool { return !j.first && !matches(j.test) }), subtests, err
 }
 
 func (r *runner) only() error {
