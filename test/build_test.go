@@ -128,8 +128,10 @@ func TestTheDebianImageIsMade(t *testing.T) { debian(t) }
 // test.sh runs this one early too, since it gives later tests no network.
 func TestSourcesAreFetched(t *testing.T) {
 	rookery(t)
-	need.Programs(t, "apt-get")
+	need.Programs(t, "apt-get", "dpkg-deb")
+	s := must(store.Default())(t)
 	for _, name := range []string{"lua5.4", "zlib"} {
-		must(rig.Sources(t.Context(), must(store.Default())(t), name))(t)
+		must(rig.Sources(t.Context(), s, name))(t)
 	}
+	must(rig.NewestQemu(t.Context(), s))(t)
 }
