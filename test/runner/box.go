@@ -31,6 +31,7 @@ type box struct {
 	Command    []string
 	Namespaces bool
 	Online     bool
+	FewPorts   bool
 	Hardship   hardship
 }
 
@@ -132,7 +133,7 @@ func (b box) furnish() error {
 	if b.Online {
 		return err
 	}
-	if b.Hardship != "" {
+	if b.FewPorts {
 		err = errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", []byte(fewPorts), 0))
 	}
 	return errors.Join(err, raiseLoopback())

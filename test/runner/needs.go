@@ -13,10 +13,11 @@ const usualCores = 2
 
 // A need is a line of needs.txt.
 type need struct {
-	cores    int // 0 for all that its pool has
-	parallel int // the subtests that run at once
-	seconds  int // about how long it takes
-	first    bool
+	cores     int // 0 for all that its pool has
+	parallel  int // the subtests that run at once
+	seconds   int // about how long it takes
+	first     bool
+	manyPorts bool
 }
 
 //go:embed needs.txt
@@ -42,6 +43,8 @@ func parseNeeds(text string) (map[string]need, error) {
 			switch {
 			case word == "first":
 				n.first = true
+			case word == "many-ports":
+				n.manyPorts = true
 			case numbers[key] == nil || err != nil || value < 1:
 				return nil, fmt.Errorf("needs.txt: %q is no need", word)
 			default:

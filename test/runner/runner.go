@@ -137,6 +137,7 @@ type outcome struct {
 func (r *runner) execute(j job, cores []int) outcome {
 	o := outcome{dir: filepath.Join(r.work, strconv.FormatInt(r.boxes.Add(1), 36)), cores: len(cores)}
 	b := box{Dir: o.dir, Command: j.command, Namespaces: r.namespaces, Online: j.online, Hardship: j.hardship}
+	b.FewPorts = j.hardship != "" && !j.manyPorts
 	if o.ending = b.make(); o.ending != nil {
 		return o
 	}
