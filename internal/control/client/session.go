@@ -140,6 +140,9 @@ func (s *session) run(ctx context.Context) error {
 	}
 	s.link.Store(&l)
 	defer s.hangUp()
+	if !s.start.Lasting {
+		l.Tether()
+	}
 	if s.job.Timeout > 0 {
 		s.start.Timeout = int64(max(s.job.Timeout-time.Since(began), time.Nanosecond))
 	}

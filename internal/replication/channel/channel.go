@@ -47,6 +47,8 @@ const (
 	FlagAnswer
 	// FlagUser is set by a host on each batch that has come with a user's key.
 	FlagUser
+	// FlagDead comes with FlagGone, and says that the client is known to have ended.
+	FlagDead
 )
 
 // Batch is the one frame of a channel, in either direction: some messages, and where its sender stands.

@@ -21,8 +21,8 @@ type conn struct {
 	fd int // -1 until it is connected
 	hello
 	number uint64 // its place among those that were accepted
-	token  uint64 // roleClient
-	kernel int    // roleClient
+	token  uint64 // roleClient and roleTether
+	kernel int    // likewise
 
 	in      []byte // the start of a frame
 	out     []byte
@@ -123,6 +123,9 @@ func (n *network) read(c *conn) (drained bool) {
 	count, errno := raw(unix.SYS_READ, c.fd, into, 0)
 	if errno == unix.EAGAIN {
 		return true
+	}
+	if errno == 0 && count == 0 {
+		n.hungUp(c)
 	}
 	if errno != 0 || count == 0 {
 		n.drop(c)

@@ -21,6 +21,7 @@ type handler interface {
 	fromClient(frame []byte) (token uint64, kernel int, ok bool)
 	lostInstance(id int)
 	lostClient(token uint64, kernel int)
+	clientDied(token uint64, kernel int)
 	status() []byte
 	// inspect and census are called on goroutines of their own, and may take long.
 	inspect() []byte
@@ -314,6 +315,8 @@ func (n *network) deliver(c *conn, frame []byte) {
 		n.servePutBack(c, frame)
 	case roleProfile:
 		n.serveProfile(c, frame)
+	case roleTether:
+		n.nameTether(c, frame)
 	case roleClient:
 		token, kernel, ok := n.handler.fromClient(frame)
 		if !ok || c.token != 0 && c.token != token {
@@ -345,6 +348,10 @@ func (n *network) greet(c *conn, frame []byte) {
 	case roleClient:
 		if n.callers++; n.callers > sureClients && c.fd >= n.clientFDs {
 			n.drop(c) // it tries again
+		}
+	case roleTether:
+		if c.fd >= n.clientFDs {
+			n.drop(c) // its client's last call must do
 		}
 	case roleStatus:
 		n.queue(c, n.handler.status())
@@ -406,6 +413,8 @@ func (n *network) reportLosses() bool {
 	for _, c := range lost {
 		if c.role == roleClient {
 			n.handler.lostClient(c.token, c.kernel)
+		} else if c.role == roleTether {
+			n.handler.clientDied(c.token, c.kernel)
 		} else if c.role == roleExchange {
 			n.joinExchange()
 		} else if c.lane != replica.Bulk {

@@ -269,6 +269,8 @@ func (s *server) lostInstance(id int) { s.node.Down(id) }
 
 func (s *server) lostClient(token uint64, kernel int) { s.node.ClientGone(token, kernel) }
 
+func (s *server) clientDied(token uint64, kernel int) { s.node.ClientDied(token, kernel) }
+
 func (s *server) status() []byte { return s.describe().encode() }
 
 func (s *server) describe() Status {

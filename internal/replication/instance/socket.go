@@ -56,6 +56,7 @@ const (
 	roleCensus   // it is handed to Config.Census
 	roleVerify   // it is sent the status at once, and all files are read back
 	roleSpares   // it is sent one frame once Config.KeepSpares has returned, with the text of any error
+	roleTether   // it sends one frame: see tether.go
 	roleExchange // only ever the caller's own note of whom it has called
 )
 

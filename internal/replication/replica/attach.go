@@ -152,7 +152,9 @@ func (s *sessions) onBatch(from int, b *channel.Batch) {
 	c := s.byToken[b.Token]
 	switch {
 	case b.Flags&channel.FlagGone != 0:
-		if c != nil && (!c.located || c.Route.Instance == from) {
+		if c != nil && b.Flags&channel.FlagDead != 0 {
+			s.post.close(c)
+		} else if c != nil && (!c.located || c.Route.Instance == from) {
 			s.setExpiry(c, s.n.stretch(lastCall), true)
 		}
 	case c != nil && (b.Peer == c.Peer || b.Peer == 0):
@@ -282,6 +284,11 @@ func (n *Node) ReceiveClient(frame []byte) (token uint64, kernel int, ok bool) {
 // ClientGone says that the socket of a client has closed.
 func (n *Node) ClientGone(token uint64, kernel int) {
 	n.sendToSeats(kernel, &channel.Batch{Token: token, Flags: channel.FlagGone})
+}
+
+// ClientDied says that a client has ended for certain, and so needs no last call.
+func (n *Node) ClientDied(token uint64, kernel int) {
+	n.sendToSeats(kernel, &channel.Batch{Token: token, Flags: channel.FlagGone | channel.FlagDead})
 }
 
 func (n *Node) sendToSeats(kernel int, b *channel.Batch) {

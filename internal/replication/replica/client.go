@@ -59,6 +59,9 @@ func (c *Client) SetLayout(layout Layout) {
 // Seats lists the instances that it talks to.
 func (c *Client) Seats() []int { return c.seats }
 
+// Name is what ReceiveClient returns for its frames.
+func (c *Client) Name() (token uint64, kernel int) { return c.token, c.kernel }
+
 // Peer is the name of the attachment, or zero until the kernel has issued it.
 func (c *Client) Peer() machine.Peer { return c.End.Peer }
 
