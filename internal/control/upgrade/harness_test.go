@@ -25,6 +25,7 @@ import (
 
 // dieAt, in the environment, makes the test binary an upgrade of the folder os.Args[1] that kills itself before a step.
 // It has the step's number, or its name and which of those so named it is, as in "switching#1".
+// Of several, with commas between, the first that comes counts.
 const dieAt = "ROOKERY_TEST_DIE_AT"
 
 // These are the commits of release.First and release.Second.
@@ -58,7 +59,7 @@ func doomedUpgrade() {
 	err := upgrade.Run(context.Background(), upgrade.Options{State: os.Args[1], Say: func(text string) { log.Print(text) }, Step: func(name string) {
 		steps++
 		named[name]++
-		if at := os.Getenv(dieAt); at == strconv.Itoa(steps) || at == fmt.Sprintf("%s#%d", name, named[name]) {
+		if at := strings.Split(os.Getenv(dieAt), ","); slices.Contains(at, strconv.Itoa(steps)) || slices.Contains(at, fmt.Sprintf("%s#%d", name, named[name])) {
 			fmt.Print(name)
 			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 			select {}

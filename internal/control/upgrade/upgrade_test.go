@@ -188,7 +188,8 @@ func TestAKillAtEveryStepLosesNothing(t *testing.T) {
 			t.Parallel()
 			old, job := prepare(t)
 			now, want := old.with(thisVersion(t)), "before"
-			t.Log("killed before:", start(t, old.doomed(strconv.Itoa(step+1))).ends(killed))
+			// Each name in the folder is a step, and one comes only when a chip has been up for a while. So this upgrade may have fewer.
+			t.Log("killed before:", start(t, old.doomed(strconv.Itoa(step+1)+",starting the new chip#1")).ends(killed))
 			await(t, "the end of the copy and of the staged chip", func() bool { return !anyProcessNames(filepath.Join(old.state, "upgrade")) })
 			resumed := old.start("up")
 			if resumed.wait() == nil { // and what it does from now on counts
