@@ -20,12 +20,14 @@ import (
 // insightFlags are the flags that look into a job.
 type insightFlags struct {
 	filter, straceFile, trace, report, profileFile string
+	// log is qemu's -D. The calls go there if they are shown, and otherwise it is left empty.
+	log string
 
 	strace  *insight.Strace
 	model   *insight.Model
 	profile *insight.Profile
 
-	straceOut, timeline, reportOut, profileOut *os.File
+	straceOut, timeline, reportOut, profileOut *output
 }
 
 func (f *insightFlags) add(cmd *cobra.Command) {
@@ -42,23 +44,24 @@ func (f *insightFlags) add(cmd *cobra.Command) {
 }
 
 // begin has the job observed, if any flag asks for that.
-func (f *insightFlags) begin(c *chip.Chip, job *client.Job) (err error) {
+func (f *insightFlags) begin(c *chip.Chip, job *client.Job, files *outputs) (err error) {
 	if f.straceFile != "" && f.filter == "" {
 		f.filter = "all"
 	}
-	create := func(flag, name string) (file *os.File) {
+	open := func(flag, name string) (file *output) {
 		if err == nil {
-			file, err = createOutput(c, job, flag, name)
+			file, err = files.open(c, job, flag, name)
 		}
 		return file
 	}
-	f.straceOut, f.timeline = create("strace-file", f.straceFile), create("trace", f.trace)
-	f.reportOut, f.profileOut = create("report", f.report), create("profile", f.profileFile)
+	f.straceOut, f.timeline = cmp.Or(open("--strace-file", f.straceFile), open("-D", f.log)), open("--trace", f.trace)
+	f.reportOut, f.profileOut = open("--report", f.report), open("--profile", f.profileFile)
+	job.Stats = job.Stats || f.straceOut != nil // which tell whether the program has started
 	if err != nil {
 		return err
 	}
 	if f.filter != "" {
-		f.straceOut = cmp.Or(f.straceOut, os.Stderr)
+		f.straceOut = cmp.Or(f.straceOut, streamOutput(os.Stderr))
 		if f.strace, err = insight.NewStrace(f.straceOut, f.filter); err != nil {
 			return err
 		}
@@ -84,7 +87,7 @@ func (f *insightFlags) begin(c *chip.Chip, job *client.Job) (err error) {
 }
 
 // showsCalls reports whether lines go to stderr while the job runs, which a raw terminal would garble.
-func (f *insightFlags) showsCalls() bool { return f.straceOut == os.Stderr }
+func (f *insightFlags) showsCalls() bool { return f.straceOut != nil && f.straceOut.file == os.Stderr }
 
 func (f *insightFlags) observe(batch event.Batch) {
 	if f.strace != nil {
@@ -107,23 +110,24 @@ func (f *insightFlags) endCalls() error {
 
 // write writes all the files that are made from the whole job.
 func (f *insightFlags) write(args []string, result client.Result) error {
-	err := writeOutput(f.profileOut, func(w io.Writer) error { return f.profile.Write(w, result.Counters.Instructions) })
+	err := errors.Join(f.straceOut.finish(nil), f.profileOut.finish(func(w io.Writer) error { return f.profile.Write(w, result.Counters.Instructions) }))
 	if f.model == nil {
 		return err
 	}
 	done := showProgress("modelling the job")
 	failure := f.model.Finish()
-	err = errors.Join(err, writeOutput(f.timeline, func(io.Writer) error { return nil }))
+	err = errors.Join(err, f.timeline.finish(nil))
 	if done(); errors.Is(failure, insight.ErrModel) {
 		say("there is no report, and any timeline is cut short: %v", failure)
-		return err
+		return errors.Join(err, f.reportOut.finish(nil)) // an earlier job's would pass for this one's
 	}
 	err = errors.Join(err, failure)
-	if f.report == "" || result.Counters.Instructions == 0 {
+	if f.report == "" {
 		return err
 	}
 	report := f.model.Report(result.ReadProgram)
 	report.Command, report.WallSeconds, report.Counters, report.ChipWide = args, result.Wall.Seconds(), result.Counters, chip.ChipWide
+	report.Status = &result.Status
 	f.profile.Describe(&report)
 	write := report.WriteText
 	switch strings.ToLower(filepath.Ext(f.report)) {
@@ -132,5 +136,5 @@ func (f *insightFlags) write(args []string, result client.Result) error {
 	case ".json":
 		write = func(w io.Writer) error { return printJSON(w, report) }
 	}
-	return errors.Join(err, writeOutput(f.reportOut, write))
+	return errors.Join(err, f.reportOut.finish(write))
 }

@@ -235,11 +235,13 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
 	job.OwnStore = store.Default
 	job.Args, job.Stats, job.Lasting, job.NoteUnkept = args, f.stats != "", !job.Sweep, job.Emulated == nil
-	statsFile, err := createOutput(c, &job, "stats", f.stats)
+	var files outputs
+	defer files.abandon()
+	statsFile, err := files.open(c, &job, "--stats", f.stats)
 	if err != nil {
 		return err
 	}
-	if err := f.insight.begin(c, &job); err != nil {
+	if err := f.insight.begin(c, &job, &files); err != nil {
 		return err
 	}
 	if f.gdb >= 0 {
@@ -274,11 +276,12 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	if err != nil && len(c.Bundles()) > 0 {
 		err = fmt.Errorf("%w\nUnless a file was missing or damaged, that is a bug in Rookery. To repeat it: rookery replay --state %s", err, c.State)
 	}
-	if err != nil {
-		return errors.Join(err, f.insight.endCalls())
+	errCalls := f.insight.endCalls()
+	if err == nil && result.Counters.Instructions > 0 { // a program that could not start leaves the files of the last one
+		stats := func(w io.Writer) error { return printStats(w, result) }
+		err = errors.Join(statsFile.finish(stats), f.insight.write(args, result))
 	}
-	stats := func(w io.Writer) error { return printStats(w, result) }
-	if err := errors.Join(f.insight.endCalls(), writeOutput(statsFile, stats), f.insight.write(args, result)); err != nil {
+	if err := errors.Join(err, errCalls); err != nil {
 		return err
 	}
 	if job.Emulated != nil && result.Signal != 0 && result.Status == 128+result.Signal {

@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"unicode/utf16"
 
 	"rookery/internal/control/chip"
-	"rookery/internal/control/client"
 	"rookery/internal/observe/insight"
 )
 
@@ -80,39 +78,6 @@ func printCounters(table io.Writer, c chip.Counters) {
 	fmt.Fprintf(table, "messages\t%s\n", insight.Grouped(c.Messages))
 	fmt.Fprintf(table, "commits\t%s\n", insight.Grouped(c.Commits))
 	fmt.Fprintf(table, "take-overs\t%s\n", insight.Grouped(c.Takeovers))
-}
-
-// createOutput opens the file that a flag names, or returns nil if it names none. That is done once, and before the job, which
-// could put a link at the name.
-func createOutput(c *chip.Chip, job *client.Job, flag, name string) (*os.File, error) {
-	switch name {
-	case "":
-		return nil, nil
-	case "-":
-		return os.Stderr, nil
-	}
-	for _, stream := range []*os.File{os.Stdout, os.Stderr} { // opened anew, it would be written over from its start
-		named, errNamed := os.Stat(name)
-		if open, err := stream.Stat(); err == nil && errNamed == nil && os.SameFile(named, open) {
-			return stream, nil
-		}
-	}
-	f, err := job.CreateOutput(c, name)
-	if err != nil {
-		return nil, fmt.Errorf("--%s: %w", flag, err)
-	}
-	return f, nil
-}
-
-// writeOutput writes the rest of a file of createOutput's, if there is one, and closes it.
-func writeOutput(f *os.File, write func(io.Writer) error) error {
-	switch f {
-	case nil:
-		return nil
-	case os.Stdout, os.Stderr:
-		return write(f)
-	}
-	return errors.Join(write(f), f.Close())
 }
 
 // say prints Rookery's own words, which never go to stdout.

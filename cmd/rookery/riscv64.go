@@ -37,9 +37,11 @@ func riscv64Command() *cobra.Command {
 	}
 }
 
-// emulatorArguments recognises `rookery riscv64`, and a link with a name like rookery-riscv64 or qemu-riscv64-static.
+// emulatorArguments recognises `rookery riscv64`, a link with a name like rookery-riscv64 or qemu-riscv64-static, and binfmt_misc.
 func emulatorArguments(argv []string) (args []string, is bool) {
-	if len(argv) > 0 && strings.HasSuffix(strings.TrimSuffix(filepath.Base(argv[0]), "-static"), "-"+emulatorName) {
+	if args, is := binfmtArguments(argv); is {
+		return args, true
+	} else if len(argv) > 0 && strings.HasSuffix(strings.TrimSuffix(filepath.Base(argv[0]), "-static"), "-"+emulatorName) {
 		return argv[1:], true
 	} else if len(argv) > 1 && argv[1] == emulatorName {
 		return argv[2:], true
@@ -66,8 +68,8 @@ func emulate(args []string) error {
 	if err := errors.Join(catchForProgram(), liftLimits()); err != nil {
 		return err
 	}
-	if q.strace {
-		f.insight.filter, f.insight.straceFile = "all", q.logFile
+	if f.insight.log = q.logFile; q.strace {
+		f.insight.filter = "all"
 	}
 	if dir := os.Getenv(stateVariable); dir == "" {
 		err = f.runAlone(context.Background(), emulatorChip(), q.argv)

@@ -46,7 +46,7 @@ type Job struct {
 	Mounts []Mount
 	// Volumes are named trees of the chip's.
 	Volumes []VolumeMount
-	// Outputs are the files that CreateOutput has made. The job cannot replace them.
+	// Outputs are the files that OpenOutput has opened. The job cannot replace them.
 	Outputs []string
 	// Layout is nil but for a job that makes the files of another again.
 	Layout *Layout

@@ -33,11 +33,11 @@ func (s *session) limits() folder.Limits {
 	return limits
 }
 
-// CreateOutput opens a file for the command's own output about a job, such as a report, and adds it to Outputs. It is to be
+// OpenOutput opens a file for the command's own output about a job, such as a report, and adds it to Outputs. It leaves the bytes as they are. It is to be
 // called before the job is run, and the file is to be written only through what it returns. An earlier job may have left a
 // link in the job's folders, so one there is followed only if it leads to where the job could write anyway.
-func (job *Job) CreateOutput(c *chip.Chip, path string) (*os.File, error) {
-	const flags = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
+func (job *Job) OpenOutput(c *chip.Chip, path string) (*os.File, error) {
+	const flags = os.O_WRONLY | os.O_CREATE
 	var folders []string
 	for _, m := range append(slices.Clip(job.Mounts), Mount{Host: job.Dir}) {
 		if real, _, err := hostfile.Resolve(m.Host); err == nil && m.Host != "" && !m.ReadOnly {

@@ -10,15 +10,24 @@ import (
 	"strings"
 )
 
-// WriteComparison sets two reports side by side, and says where the difference lies.
+// WriteComparison sets two reports side by side, and says where the difference lies. A job that failed may have done
+// only a part of its work, so then nothing is shown as a ratio or a change.
 func WriteComparison(w io.Writer, a, b *Report) error {
 	t := &table{title: "The two jobs"}
 	t.add("", "first", "second", "second / first")
 	t.add("command", strings.Join(a.Command, " "), strings.Join(b.Command, " "), "")
 	t.add("chip", a.mix(), b.mix(), "")
-	second := b.figures()
+	t.add("exit status", a.exitStatus(), b.exitStatus(), "")
+	second, failed := b.figures(), a.failed() || b.failed()
 	for i, f := range a.figures() {
-		t.add(f.name, f.text, second[i].text, ratio(f.value, second[i].value))
+		factor := ""
+		if !failed {
+			factor = ratio(f.value, second[i].value)
+		}
+		t.add(f.name, f.text, second[i].text, factor)
+	}
+	if failed {
+		return writeTables(w, []*table{failures(a, b), t})
 	}
 	instructions := func(n float64) string { return Grouped(uint64(n)) }
 	time := func(s float64) string { return seconds(s).String() }
@@ -31,6 +40,17 @@ func WriteComparison(w io.Writer, a, b *Report) error {
 		changes("Instructions, by extension", "extension", instructions, a.counts(a.Extensions, byName), b.counts(b.Extensions, byName)),
 		changes("Instructions, by function", "function", instructions, a.functionCounts(identify), b.functionCounts(identify)),
 	})
+}
+
+func failures(a, b *Report) *table {
+	t := &table{title: "The jobs cannot be compared, since one that fails may not have done all its work"}
+	t.add("failed", "exit status")
+	for i, r := range []*Report{a, b} {
+		if r.failed() {
+			t.add([]string{"the first", "the second"}[i], r.exitStatus())
+		}
+	}
+	return t
 }
 
 // age warns of a report that release 0.1.0 wrote.

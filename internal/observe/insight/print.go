@@ -47,11 +47,24 @@ type figure struct {
 	text  any
 }
 
-func (r *Report) modelledTime() string {
-	if len(r.Unsound) > 0 {
-		return fmt.Sprintf("%v (unsound)", seconds(r.ModelledSeconds))
+func (r *Report) failed() bool { return r.Status != nil && *r.Status != 0 }
+
+func (r *Report) exitStatus() string {
+	if r.Status == nil {
+		return "not recorded"
 	}
-	return seconds(r.ModelledSeconds).String()
+	return fmt.Sprint(*r.Status)
+}
+
+func (r *Report) modelledTime() string {
+	text := seconds(r.ModelledSeconds).String()
+	if len(r.Unsound) > 0 {
+		text += " (unsound)"
+	}
+	if r.failed() {
+		text += " (the job failed)"
+	}
+	return text
 }
 
 func (r *Report) doubts(whose string) *table {
@@ -93,6 +106,7 @@ func (r *Report) tables() []*table {
 	summary, types, cores := &table{title: "The job"}, &table{title: "Core types" + asPlaced}, &table{title: "Cores that were used" + asPlaced}
 	programs, calls, pages := &table{title: "Programs"}, &table{title: "Waits, by kind of call" + asPlaced}, &table{title: "Pages that this run fetched most"}
 	summary.add("command", strings.Join(r.Command, " "))
+	summary.add("exit status", r.exitStatus())
 	for _, f := range r.figures() {
 		summary.add(f.name, f.text)
 	}

@@ -22,6 +22,8 @@ const sharedPages = "(shared pages, estimated)"
 // Report sums a job up. All its seconds are modelled, but for WallSeconds.
 type Report struct {
 	Command []string `json:"command"`
+	// Status is the job's exit status. Releases before 0.4.0 did not record it.
+	Status *int `json:"exit_status,omitempty"`
 	// ModelledSeconds has threads where the model puts them. AsRunSeconds, like the loads and the waits by call, has them
 	// where the kernels did.
 	ModelledSeconds float64       `json:"modelled_seconds"`
@@ -92,7 +94,7 @@ type Page struct {
 	Kernels int    `json:"kernels"`
 }
 
-// Report fills in all but a Profile's part, and what only the client knows: Command, WallSeconds, Counters and ChipWide.
+// Report fills in all but a Profile's part, and what only the client knows: Command, Status, WallSeconds, Counters and ChipWide.
 // read returns a reader of a program or library of the job's, or nil.
 func (m *Model) Report(read func(path string) debug.Reader) Report {
 	u := m.usage

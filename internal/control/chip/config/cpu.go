@@ -34,57 +34,91 @@ func CPUHelp() string {
 		names(slices.Collect(maps.Keys(cpuModels)), slices.Collect(maps.Keys(profiles))), names(slices.Collect(maps.Keys(quirkNames)), riscv.ExtensionNames))
 }
 
-// ParseCPU reads a model and its properties, like "rv64,v=true,vlen=256". The result is never 0.
+// ParseCPU reads a model and its properties, like "rv64,v=true,vlen=256". The result is the very core that they describe, and is never 0.
 func ParseCPU(text string) (riscv.Extensions, error) {
 	model, properties, _ := strings.Cut(strings.ToLower(text), ",")
-	has := MaxCPU
-	if model != "max" && model != "any" {
-		var isa ISA
-		if err := isa.UnmarshalText([]byte(cmp.Or(cpuModels[model], model))); err != nil {
-			return 0, fmt.Errorf("%w; `-cpu help` lists the models", err)
+	c := cpu{model: slices.Concat(required, riscv.ExtensionNames), switched: map[string]bool{}, quirks: map[vector.Quirks]bool{}}
+	if model != "max" {
+		var err error
+		if c.model, err = splitISA(cmp.Or(cpuModels[model], model)); err != nil {
+			return 0, fmt.Errorf("the model %q %w; `-cpu help` lists the models", model, err)
 		}
-		has = riscv.Extensions(isa)
 	}
 	for property := range strings.FieldsFuncSeq(properties, func(r rune) bool { return r == ',' || r == ' ' }) {
 		name, value, _ := strings.Cut(strings.TrimPrefix(property, "x-"), "=")
-		var err error
-		if has, err = withProperty(has, name, value); err != nil {
+		if err := c.set(name, value); err != nil {
 			return 0, err
 		}
 	}
-	if has&riscv.V == 0 {
-		has &= MaxCPU &^ (riscv.Zvkb | riscv.Zvbb | riscv.Zvfhmin | riscv.Zvfh | riscv.Zvkt)
+	names, err := c.extensions()
+	if err != nil {
+		return 0, err
 	}
-	return (has | riscv.Za64rs).Complete(), nil // which every core could claim
+	isa, err := isaOf(names)
+	if err != nil {
+		return 0, fmt.Errorf("that core %w", err)
+	}
+	has := riscv.Extensions(isa) | riscv.Za64rs // which every core could claim
+	if has&riscv.V != 0 {
+		has = has.WithVLEN(cmp.Or(c.vlen, has.VLEN()))
+		for quirk, on := range c.quirks {
+			if on {
+				has = has.WithQuirks(quirk)
+			}
+		}
+	}
+	return has.Complete(), nil
 }
 
-func withProperty(has riscv.Extensions, name, value string) (riscv.Extensions, error) {
+// A cpu is a model and the last value of each of its properties. Only together do they say what the core has.
+type cpu struct {
+	model    []string
+	switched map[string]bool // by extension
+	quirks   map[vector.Quirks]bool
+	vlen     int
+}
+
+// lacking are extensions of qemu's that no core has. They are listed so that to turn off a misspelt name is an error.
+var lacking = strings.Fields(`e j q zabha zacas zalasr zama16b zbkc zbkx zce zcf zclsd zcmp zcmt zdinx zfbfmin zfinx zhinx zhinxmin zicfilp zicfiss
+	zilsd zk zkn zknd zkne zknh zkr zks zksed zksh ztso zvbc zvfbfmin zvfbfwma zvkg zvkn zvknc zvkned zvkng zvknha zvknhb zvks zvksc zvksed
+	zvksg zvksh xtheadba xtheadbb xtheadbs xtheadcmo xtheadcondmov xtheadfmemidx xtheadfmv xtheadmac xtheadmemidx xtheadmempair xtheadsync
+	xventanacondops`)
+
+func (c *cpu) set(name, value string) error {
 	fixed := map[string]string{"elen": "64", "vext_spec": "v1.0", "cbom_blocksize": "64", "cbop_blocksize": "64", "cboz_blocksize": "64"}
 	switch vlen, _ := strconv.Atoi(value); {
 	case name == "vlen" && (vlen < riscv.MinVLEN || vlen > riscv.MaxVLEN || vlen&(vlen-1) != 0):
-		return 0, fmt.Errorf("vlen is %q, and must be a power of two from %d to %d", value, riscv.MinVLEN, riscv.MaxVLEN)
+		return fmt.Errorf("vlen is %q, and must be a power of two from %d to %d", value, riscv.MinVLEN, riscv.MaxVLEN)
 	case name == "vlen":
-		return has.WithVLEN(vlen), nil
+		c.vlen = vlen
+		return nil
 	case fixed[name] != "" && fixed[name] != value:
-		return 0, fmt.Errorf("%s is %q, and Rookery has only %s", name, value, fixed[name])
+		return fmt.Errorf("%s is %q, and Rookery has only %s", name, value, fixed[name])
 	case fixed[name] != "" || isPrivileged(name):
-		return has, nil
+		return nil
 	}
 	on := slices.Contains([]string{"", "true", "on", "yes", "y"}, value)
 	if !on && !slices.Contains([]string{"false", "off", "no", "n"}, value) {
-		return 0, fmt.Errorf("%s is %q, and must be true or false", name, value)
+		return fmt.Errorf("%s is %q, and must be true or false", name, value)
 	}
-	bits := riscv.Extensions(0).WithQuirks(quirkNames[name])
-	if bits == 0 {
-		var err error
-		if bits, err = switchedBy(name, on); err != nil {
-			return 0, err
+	if quirk, isQuirk := quirkNames[name]; isQuirk {
+		c.quirks[quirk] = on
+		return nil
+	}
+	always := slices.Concat(required, universal, []string{"za64rs"})
+	for _, name := range strings.Fields(cmp.Or(shorthands[name], profiles[name], profiles[cpuModels[name]], name)) {
+		for name := range strings.FieldsSeq(cmp.Or(shorthands[name], name)) {
+			switch {
+			case !on && slices.Contains(always, name):
+				return fmt.Errorf("%q cannot be turned off: every core has it", name)
+			case slices.Contains(slices.Concat(always, riscv.ExtensionNames, withinV), name), !on && slices.Contains(lacking, name):
+				c.switched[name] = on
+			default:
+				return fmt.Errorf("%q is no extension or property that Rookery has: `-cpu help` lists those", name)
+			}
 		}
 	}
-	if on {
-		return has | bits, nil
-	}
-	return has &^ bits, nil
+	return nil
 }
 
 // isPrivileged reports whether a property means nothing to a user's program.
@@ -93,25 +127,28 @@ func isPrivileged(name string) bool {
 		slices.ContainsFunc([]string{"sv", "ss", "sm"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-// switchedBy returns the extensions that go on, or off, with one. A part of V brings all of that.
-func switchedBy(name string, on bool) (bits riscv.Extensions, _ error) {
-	names := strings.Fields(cmp.Or(shorthands[name], name))
-	if on {
-		names = expand(names)
+// extensions names those of the core. With V go all the vector extensions of its model. It fails if one that is on needs one that is off.
+func (c *cpu) extensions() ([]string, error) {
+	isOff := func(name string) bool {
+		on, switched := c.switched[name]
+		return switched && !on
 	}
-	for _, name := range names {
-		switch bit, always := slices.Index(riscv.ExtensionNames, name), slices.Contains(slices.Concat(required, universal), name); {
-		case bit >= 0:
-			bits |= 1 << bit
-		case slices.Contains(withinV, name) && on:
-			bits |= riscv.V
-		case slices.Contains(required, name) && !on:
-			return 0, fmt.Errorf("%q cannot be turned off: every core has all of rv64gc", name)
-		case !always && (on || len(name) > 1 && !strings.ContainsAny(name[:1], "zx")):
-			return 0, fmt.Errorf("%q is no extension or property that Rookery has: `-cpu help` lists those", name)
+	names := slices.DeleteFunc(expand(c.model), func(name string) bool { return isOff(name) || isOff("v") && strings.HasPrefix(name, "zv") })
+	for _, name := range slices.Sorted(maps.Keys(c.switched)) {
+		if c.switched[name] {
+			names = append(names, name)
 		}
 	}
-	return bits, nil
+	for _, name := range names {
+		parts := expand([]string{name})
+		if name == "v" {
+			parts = withinV
+		}
+		if i := slices.IndexFunc(parts, isOff); i >= 0 {
+			return nil, fmt.Errorf("%q cannot be turned off while %q is on, of which it is a part: turn that off too", parts[i], name)
+		}
+	}
+	return expand(names), nil
 }
 
 // EmulatorsCPU is the CPU of a job that stands in for qemu-user, and names none. That is 0 where the chip's cores have been
