@@ -157,7 +157,10 @@ func TestStatusSaysThatAChipIsFull(t *testing.T) {
 	}
 	submit(t, chip, "true")
 	submit(t, chip, "sleep", "1000")
-	waitUntil(t, "status counts the jobs", func() bool { return look().Jobs == control.JobCounts{Unfinished: 1, Finished: 1} })
+	waitUntil(t, "status counts the jobs", func() bool {
+		jobs := look().Jobs
+		return jobs != nil && *jobs == control.JobCounts{Unfinished: 1, Finished: 1}
+	})
 	if u := look().Usage[0]; u.MemoryFull || u.Memory < 128<<20 || u.Memory > 160<<20 || u.DiskFree == 0 {
 		t.Errorf("an empty chip has %+v", u)
 	}
@@ -169,5 +172,8 @@ func TestStatusSaysThatAChipIsFull(t *testing.T) {
 	run(t, on(t, chip, "exec", "rm", "/dev/shm/fill"))
 	begin(t, on(t, chip, "logs", "-f", submit(t, chip, "yes"))).awaitSaid("waits for `rookery attach`")
 	run(t, on(t, chip, "kill", "--all", "--discard"))
-	waitUntil(t, "it has room again", func() bool { s := look(); return !s.Usage[0].MemoryFull && s.Jobs == control.JobCounts{} })
+	waitUntil(t, "it has room again", func() bool {
+		s := look()
+		return !s.Usage[0].MemoryFull && s.Jobs != nil && *s.Jobs == control.JobCounts{}
+	})
 }

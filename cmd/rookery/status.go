@@ -88,7 +88,7 @@ func printStatus(w io.Writer, s chip.Status) error {
 			reasons = append(reasons, fmt.Sprintf("host %s is %s", h.Name, describeHost(h)))
 		}
 	}
-	if q := s.Queued; q.ForCores+q.ForMemory > 0 {
+	if q := s.Queued; q != nil && q.ForCores+q.ForMemory > 0 {
 		reasons = append(reasons, fmt.Sprintf("queued jobs: %d for cores, %d for memory; see `rookery jobs`", q.ForCores, q.ForMemory))
 	}
 	reasons = slices.Concat(reasons, describeSeats(s), describeClocks(s), describeTakeovers(s))
@@ -107,16 +107,24 @@ func printStatus(w io.Writer, s chip.Status) error {
 
 func printUsage(table io.Writer, s chip.Status) {
 	fmt.Fprintln(table, "HOST\tMEMORY\tUSED\tBY FILES\tDISK\tFREE")
-	for _, h := range s.Usage {
-		printText(table, "%s", cmp.Or(h.Host, "-"))
-		for _, bytes := range []uint64{h.Memory, h.MemoryUsed, h.MemoryFiles, h.Disk, h.DiskFree} {
-			if h.Memory+h.Disk == 0 { // it has not answered
+	sizes := func(whole uint64, parts ...uint64) {
+		for _, bytes := range append([]uint64{whole}, parts...) {
+			if whole == 0 { // it is not known
 				fmt.Fprint(table, "\t-")
 			} else {
 				fmt.Fprint(table, "\t", roughSize(int64(bytes)))
 			}
 		}
+	}
+	for _, h := range s.Usage {
+		printText(table, "%s", cmp.Or(h.Host, "-"))
+		sizes(h.Memory, h.MemoryUsed, h.MemoryFiles)
+		sizes(h.Disk, h.DiskFree)
 		fmt.Fprintln(table)
+	}
+	if s.Jobs == nil {
+		fmt.Fprintln(table, "\njobs: not known, since not every kernel answers")
+		return
 	}
 	fmt.Fprintf(table, "\njobs: %d running or queued, %d to be collected\n", s.Jobs.Unfinished, s.Jobs.Finished)
 }

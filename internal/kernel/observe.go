@@ -111,10 +111,15 @@ func (o *observation) pair(t *proc.Thread, addr uint64) (text string, err error)
 	return text, err
 }
 
-// resolved records a fault if it took another kernel.
-func (o *observation) resolved(t *proc.Thread, addr uint64, access riscv.Access) {
-	if t.Task.Crossed {
+// resolved records a fault if it took another kernel. fetched says that it has been counted among the thread's Fetches.
+func (o *observation) resolved(t *proc.Thread, addr uint64, access riscv.Access, fetched bool) {
+	if fetched || t.Task.Crossed {
 		t.NoteFetch(addr, access)
+	}
+	if t.Task.Crossed {
+		if fetched { // the event stands for it
+			t.Mem.Fetches--
+		}
 		t.Record(event.Event{Kind: event.Fault, Began: o.Began, Waited: true, Crossed: true, Args: [6]uint64{addr}})
 	}
 }

@@ -316,7 +316,7 @@ func (tr *trap) stepMissing(t *proc.Thread) error {
 }
 
 func (tr *trap) stepFault(t *proc.Thread) error {
-	addr := tr.fault.Addr
+	addr, fetches := tr.fault.Addr, t.Mem.Fetches
 	err := tr.serveFault(t)
 	if waits := err == node.ErrWait; waits != tr.fetching {
 		tr.fetching = waits
@@ -331,9 +331,12 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 	case node.ErrWait:
 		return err
 	case nil:
-		t.CountFault()
+		fetched := t.Mem.Fetches > fetches
+		if !fetched || t.Task.Crossed { // or else it has faulted only to be counted
+			t.CountFault()
+		}
 		if tr.observation != nil {
-			tr.observation.resolved(t, addr, tr.fault.Access)
+			tr.observation.resolved(t, addr, tr.fault.Access, fetched)
 		}
 	case vm.ErrUnmapped:
 		t.Force(abi.FaultInfo(abi.SIGSEGV, abi.SEGV_MAPERR, addr))

@@ -52,10 +52,11 @@ type Status struct {
 	Blocked     []Blocked       `json:"blocked"`
 	BrokenLinks []BrokenLink    `json:"broken_links"`
 	Clocks      Clocks          `json:"clocks"`
-	// Queued counts the jobs that wait for cores or memory, once for each host on which they do.
-	Queued machine.Queued `json:"queued"`
-	Jobs   JobCounts      `json:"jobs"`
-	Usage  []HostUsage    `json:"usage"`
+	// Queued counts the jobs that wait for cores or memory, once for each host on which they do. It and Jobs are nil unless
+	// every kernel has told its part.
+	Queued *machine.Queued `json:"queued"`
+	Jobs   *JobCounts      `json:"jobs"`
+	Usage  []HostUsage     `json:"usage"`
 	// Warnings say what is full.
 	Warnings []string `json:"warnings"`
 	// Durability is the one in force, which may be more than was asked for.
@@ -169,8 +170,6 @@ func (c *Chip) statusOfKernels(ctx context.Context, d depth) Status {
 	}
 	for id, k := range s.Kernels {
 		s.Kernels[id].WaitsFor = c.waitsFor(k, newest[id], all)
-		s.Queued.ForCores += newest[id].Wait.Queued.ForCores
-		s.Queued.ForMemory += newest[id].Wait.Queued.ForMemory
 	}
 	c.addUsage(&s, newest)
 	s.Blocked = blocked(s.Kernels)

@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,10 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/machine"
 	"rookery/internal/replication/instance"
 )
 
-// HostUsage is what one host has for the chip, in bytes. Its memory is what guests may use, of the kernels that have a leader.
+// HostUsage is what one host has for the chip, in bytes. Its Memory is what guests may use. That and what they use are zero
+// unless all its kernels have told theirs.
 type HostUsage struct {
 	// Host is empty for a chip on one machine.
 	Host        string `json:"host,omitempty"`
@@ -20,6 +23,25 @@ type HostUsage struct {
 	MemoryFiles uint64 `json:"memory_files_bytes"`
 	MemoryFull  bool   `json:"memory_full"`
 	DiskUsage
+}
+
+// MarshalJSON gives null for the sizes that are not known.
+func (h HostUsage) MarshalJSON() ([]byte, error) {
+	type plain HostUsage
+	partOf := func(whole, bytes uint64) *uint64 {
+		if whole == 0 {
+			return nil
+		}
+		return &bytes
+	}
+	return json.Marshal(struct {
+		plain
+		Memory      *uint64 `json:"memory_bytes"`
+		MemoryUsed  *uint64 `json:"memory_used_bytes"`
+		MemoryFiles *uint64 `json:"memory_files_bytes"`
+		Disk        *uint64 `json:"disk_bytes"`
+		DiskFree    *uint64 `json:"disk_free_bytes"`
+	}{plain(h), partOf(h.Memory, h.Memory), partOf(h.Memory, h.MemoryUsed), partOf(h.Memory, h.MemoryFiles), partOf(h.Disk, h.Disk), partOf(h.Disk, h.DiskFree)})
 }
 
 // DiskUsage describes the disk of a state folder. It is zero if the host has not answered.
@@ -56,21 +78,37 @@ func (c *Chip) addUsage(s *Status, kernels []instance.KernelStatus) {
 		hosts[host].DiskFull = hosts[host].DiskFull || inst.waitsForRoom
 	}
 	var refusing []int
+	var jobs JobCounts
+	var queued machine.Queued
+	untold := map[int]bool{} // the hosts that have a kernel of which nothing is known, or only what is old
 	for id, k := range kernels {
-		u := k.Usage
-		s.Jobs.Unfinished, s.Jobs.Finished = s.Jobs.Unfinished+u.Jobs-u.Finished, s.Jobs.Finished+u.Finished
+		u, host := k.Usage, layout.HostOf(id)
+		if runsOn := s.Kernels[id].Instance; runsOn >= 0 {
+			host = layout.HostOf(runsOn)
+		}
+		if k.State != instance.Running && k.State != instance.Waiting || u == (machine.Usage{}) {
+			untold[host] = true
+		}
+		jobs.Unfinished, jobs.Finished = jobs.Unfinished+u.Jobs-u.Finished, jobs.Finished+u.Finished
+		queued.ForCores, queued.ForMemory = queued.ForCores+k.Wait.Queued.ForCores, queued.ForMemory+k.Wait.Queued.ForMemory
 		if u.Finished >= message.MostFinished {
 			refusing = append(refusing, id)
 		}
-		if h := hosts[layout.HostOf(max(s.Kernels[id].Instance, 0))]; h != nil {
+		if h := hosts[host]; h != nil {
 			h.Memory, h.MemoryUsed, h.MemoryFiles, h.DiskFull = h.Memory+u.Share, h.MemoryUsed+u.Memory, h.MemoryFiles+u.Files, h.DiskFull || u.DiskFull
 		}
+	}
+	if len(untold) == 0 {
+		s.Jobs, s.Queued = &jobs, &queued
 	}
 	s.Warnings = []string{}
 	for _, host := range slices.Sorted(maps.Keys(hosts)) {
 		h := hosts[host]
 		h.MemoryFull = h.MemoryUsed > h.Memory/10*7 // with what lenders keep, writes can fail from three quarters on
-		s.Usage, s.Warnings = append(s.Usage, *h), append(s.Warnings, h.warnings()...)
+		if s.Warnings = append(s.Warnings, h.warnings()...); untold[host] {
+			h.Memory, h.MemoryUsed, h.MemoryFiles = 0, 0, 0
+		}
+		s.Usage = append(s.Usage, *h)
 	}
 	if len(refusing) > 0 {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("kernels %s are full of finished jobs, and refuse new ones: use `rookery attach` or `rookery kill --discard`", spans(refusing)))

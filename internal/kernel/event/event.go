@@ -62,6 +62,8 @@ type Event struct {
 	// it has finished. Only a job in lockstep has either.
 	HandOffs   uint64
 	Footprints []Footprint
+	// Fetches counts the pages that it has begun to use since then, which had come from other kernels. It leaves out that of a Fault.
+	Fetches uint64
 	// Program is the path of the file that an exec has started, in a job in lockstep. For a script it is the interpreter.
 	Program string
 	// MadeThread is set for a clone whose child shares the caller's memory for good.

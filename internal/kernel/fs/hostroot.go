@@ -13,8 +13,9 @@ import (
 // A job that stands in for qemu-user has the host's root for its own, with the chip's /dev, /proc and /sys. The host's programs and
 // libraries are of no use to it, so an absolute path may lead to one of two other places:
 //
-//   - A program of the host's finds a file in its sysroot first, as under qemu's -L.
-//   - A program of the image finds the image's files first, under /usr and its like. So does whoever starts one.
+//   - A program of the host's finds a file in its sysroot first, in the calls for which qemu's -L has it so.
+//   - A program of the image finds the image's files first, under /usr and its like. So does whoever starts a shell or a standard
+//     utility. Any other program is the image's only if the host has none at its path.
 //
 // A directory is the host's if the host has it, so that what is made there, or found from there, is the host's too.
 
@@ -23,6 +24,8 @@ type hostRoot struct {
 	sysroot string
 	// ofImage says that the process runs a program of the image.
 	ofImage bool
+	// toRun says that the path is that of a program.
+	toRun bool
 }
 
 // MountHostRoot gives a job a live folder for its root. sysroot is an absolute path in that, or empty.
@@ -54,8 +57,7 @@ func (c Context) ToRun(n *node.Node, program string) Context {
 	if !c.HasHostRoot() {
 		return c
 	}
-	_, ofImage := imageSystemFile(n, program, true)
-	return c.with(&hostRoot{c.Mounts.host.sysroot, ofImage == image.Regular})
+	return c.with(&hostRoot{ofImage: IsStandardTool(program) && c.ImageTool(n, program) != "", toRun: true})
 }
 
 // Running returns the view of a process that runs a program.
@@ -63,10 +65,10 @@ func (c Context) Running(program Node) Context {
 	if !c.HasHostRoot() {
 		return c
 	}
-	return c.with(&hostRoot{c.Mounts.host.sysroot, program.Type != 0 && program.Volume.Kind == Image})
+	return c.with(&hostRoot{sysroot: c.Mounts.host.sysroot, ofImage: program.Type != 0 && program.Volume.Kind == Image})
 }
 
-// ImageTool returns the path of the image's program that stands in for one which is installed on the host, or "".
+// ImageTool returns the path of the image's program that has the name of one which is installed on the host, or "".
 func (c *Context) ImageTool(n *node.Node, program string) string {
 	dir, name := path.Split(program)
 	if !c.HasHostRoot() || !slices.Contains(toolDirectories, dir) {
@@ -84,13 +86,27 @@ func (c *Context) ImageTool(n *node.Node, program string) string {
 func (c *Context) HostTools(n *node.Node, names []string) (paths []string) {
 	for _, dir := range toolDirectories {
 		for _, name := range names {
-			if c.ImageTool(n, dir+name) != "" && !slices.Contains(paths, dir+name) {
+			if IsStandardTool(dir+name) && c.ImageTool(n, dir+name) != "" && !slices.Contains(paths, dir+name) {
 				paths = append(paths, dir+name)
 			}
 		}
 	}
 	return paths
 }
+
+// IsStandardTool reports whether a path is where a shell or a standard utility is installed. Those do the same whoever has built them,
+// so the image's may stand in for the host's. A compiler or an interpreter would be another program, and may be the very one under test.
+func IsStandardTool(program string) bool {
+	dir, name := path.Split(program)
+	return slices.Contains(toolDirectories, dir) && slices.Contains(standardTools, name)
+}
+
+// standardTools are the shells, coreutils, and those of POSIX's other utilities that scripts use and that build nothing.
+var standardTools = strings.Fields(`sh bash dash [ arch awk b2sum base32 base64 basename basenc cat chgrp chmod chown chroot cksum cmp comm cp csplit
+	cut date dd df diff dir dirname du echo egrep env expand expr factor false fgrep find fmt fold grep groups head hostid hostname id install join
+	kill link ln logname ls md5sum mkdir mkfifo mknod mktemp mv nice nl nohup nproc numfmt od paste pathchk pr printenv printf ps pwd readlink
+	realpath rm rmdir sed seq sha1sum sha224sum sha256sum sha384sum sha512sum shred shuf sleep sort split stat stdbuf stty sum sync tac tail tee test
+	timeout touch tr true truncate tsort tty uname unexpand uniq unlink wc who whoami xargs yes`)
 
 var (
 	systemDirectories = []string{"bin", "lib", "lib64", "sbin", "usr"}
@@ -131,14 +147,14 @@ func (p *Path) enterHostRoot(t *node.Task) (err error) {
 	host, flags := p.caller.Mounts.host, p.flags&abi.AT_SYMLINK_NOFOLLOW
 	real, inImage := imageSystemFile(t.Node, p.whole, flags == 0)
 	first, _, _ := strings.Cut(trimSlashes(p.whole), "/")
-	hasSysroot := host.sysroot != "" && !host.ofImage && !p.caller.Mounts.covers(*p.root(), first)
+	hasSysroot := p.caller.SeesSysroot && host.sysroot != "" && !host.ofImage && !p.caller.Mounts.covers(*p.root(), first)
 	if inImage == 0 && !hasSysroot {
 		return p.enter(t.Node, p.whole)
 	}
 	if p.progress().detour == nil {
 		plain := p.caller
 		plain.Context = plain.with(nil)
-		p.more.detour = &detour{inSysroot: NewPath(plain, p.dirfd, host.sysroot+p.whole, flags), onHost: NewPath(plain, p.dirfd, p.whole, flags)}
+		p.more.detour = &detour{inSysroot: NewPath(plain, p.dirfd, host.sysroot+p.whole, 0), onHost: NewPath(plain, p.dirfd, p.whole, flags)}
 	}
 	d := p.more.detour
 	if hasSysroot && !d.probed {
@@ -160,7 +176,7 @@ func (p *Path) enterHostRoot(t *node.Task) (err error) {
 	case hostHas != 0:
 	case d.sysrootHas != 0:
 		return p.enter(t.Node, host.sysroot+p.whole)
-	case host.ofImage || slices.Contains(toolDirectories, dir): // no other program is given the image's libraries
+	case host.ofImage || host.toRun || slices.Contains(toolDirectories, dir): // no other program is given the image's libraries
 		p.dir, p.rest = Ref{}, real
 		p.next()
 		return nil

@@ -53,7 +53,7 @@ type watchedExec struct {
 // it is a regular file that may be executed. flags are those of execveat, and table may be nil.
 func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd int, path string, flags int) (Program, error) {
 	if o.path == nil {
-		p := NewPath(Caller{Context: ctx, Files: table, PID: o.PID, TID: o.PID, Credentials: o.By, Guardian: o.Guardian}, dirfd, path, flags)
+		p := NewPath(Caller{Context: ctx, Files: table, PID: o.PID, TID: o.PID, Credentials: o.By, Guardian: o.Guardian, SeesSysroot: o.Interpreter}, dirfd, path, flags)
 		o.path, p.purpose = &p, toKeep
 	}
 	for o.program == nil {

@@ -27,6 +27,8 @@ type Caller struct {
 	Guardian Guardian
 	// Printer is the job whose output goes before the call's changes to a folder (lock_output.go). It is zero for such a walk.
 	Printer node.Name
+	// SeesSysroot is for the walks that look in the job's sysroot first, if it has one (hostroot.go).
+	SeesSysroot bool
 }
 
 // A Guardian has a revoke of a capability interrupt its system call, and wait for that to end: see caps.Guards.

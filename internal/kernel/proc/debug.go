@@ -228,7 +228,7 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 	case debug.ReadAux:
 		return debug.Answer{Data: p.attributes.Command.Aux, Path: p.attributes.Exe}, nil
 	case debug.ReadMapped:
-		d.path = new(fs.NewPath(fs.Caller{Context: p.attributes.FS, PID: p.PID, TID: p.PID}, abi.AT_FDCWD, string(d.Data), 0))
+		d.path = new(fs.NewPath(fs.Caller{Context: p.attributes.FS, PID: p.PID, TID: p.PID, SeesSysroot: true}, abi.AT_FDCWD, string(d.Data), 0))
 		d.file = vm.IntrudeOnFile(p.Space, t, string(d.Data), d.Addr, d.Size)
 		return d.Serve(t)
 	default:

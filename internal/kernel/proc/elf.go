@@ -18,6 +18,8 @@ type LoadError struct {
 	Reason string
 	// Absent says that there is no such program, as opposed to no such loader or interpreter.
 	Absent bool
+	// Withheld says that Linux would have run it, so the user is to be told the Reason.
+	Withheld bool
 }
 
 func (e *LoadError) Error() string { return e.Reason }

@@ -29,6 +29,9 @@ type Exec struct {
 	members  node.Round
 	closed   bool
 
+	// Failure is set if the program could not be loaded.
+	Failure *LoadError
+
 	committed bool
 	traced    *tracedExec
 	unmapped  vm.Aftermath
@@ -67,7 +70,8 @@ func (e *Exec) step(t *Thread) (err error) {
 		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
 			return err
 		} else if err != nil {
-			return err.(*LoadError).Errno
+			e.Failure = err.(*LoadError)
+			return e.Failure.Errno
 		}
 	}
 	// The files have been opened. One of the threads that must end may be in a revoke that waits for these guards.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"path"
+	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
@@ -17,15 +19,21 @@ type toolSearch struct {
 }
 
 // standIn returns the path of the image's program that runs in the place of one which was built for the host, or "".
-// Its only error is ErrWait.
+// Its errors are ErrWait, and a *LoadError if the image has one of that name which may not stand in.
 //
 // A tool is known by its path. A copy that a guest starts is known by its bytes. To compare it with every tool would
 // fetch them all, so it must be a shell, or have the tool's name for its own or for its first argument.
 func (l *loader) standIn(t *node.Task, a *Attributes, files *caps.Table) (string, error) {
-	tool := cmp.Or(a.FS.ImageTool(t.Node, l.path), a.FS.ImageTool(t.Node, l.program.Source.Path))
-	if tool != "" || l.guardian == nil {
-		return tool, nil
+	namesakes := []string{a.FS.ImageTool(t.Node, l.path), a.FS.ImageTool(t.Node, l.program.Source.Path)}
+	if i := slices.IndexFunc(namesakes, fs.IsStandardTool); i >= 0 {
+		return namesakes[i], nil
+	} else if cmp.Or(namesakes...) != "" {
+		return "", &LoadError{Errno: abi.ENOEXEC, Withheld: true, Reason: l.path + " is the host's program, which cannot run on the chip. " +
+			"The image's stand in only for shells and standard utilities: to use its other programs, see `rookery run --image`"}
+	} else if l.guardian == nil {
+		return "", nil
 	}
+	tool := ""
 	if l.search == nil {
 		names := []string{path.Base(l.program.Source.Path), "sh", "bash"}
 		if len(l.Argv) > 0 {

@@ -71,6 +71,7 @@ func (t *Thread) Record(e event.Event) {
 	if s := t.Stride; s != nil {
 		faults := max(t.charged.Faults+t.Mem.Faults, s.faults)
 		e.Faults, s.faults = faults-s.faults, faults
+		e.Fetches, t.Mem.Fetches = t.Mem.Fetches, 0
 		e.Program, s.started = s.started, ""
 		s.sharing.tell(&e)
 	}
@@ -89,6 +90,7 @@ func (t *Thread) Record(e event.Event) {
 func (t *Thread) RunObserved(budget uint64) (executed uint64, trap riscv.Trap) {
 	if t.Stride != nil {
 		budget = min(budget, max(t.strideLeft(), 1))
+		t.Process.Space.CountFetches()
 	}
 	core, view := t.Task.Node.Core, t.Process.Space.View()
 	touched := t.watchPages()

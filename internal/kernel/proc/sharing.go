@@ -147,7 +147,7 @@ func (h *pageHolders) take(t *Thread, page event.Page, access riscv.Access) (han
 	return false
 }
 
-// NoteFetch is for a page that a fault has brought from another kernel. That has its own event, and is no hand-off.
+// NoteFetch is for a page that has come from another kernel. That is counted by itself, and is no hand-off.
 func (t *Thread) NoteFetch(addr uint64, access riscv.Access) {
 	if t.Stride == nil {
 		return

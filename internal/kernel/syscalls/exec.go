@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/proc"
 )
 
@@ -56,7 +57,11 @@ func execute(c *Call, dirfd int, path, argv, env uint64, flags int) (_ uint64, e
 		c.noteWalk(&c.Thread.Process.PeekAttributes().FS) // the home always has them
 		s.exec = proc.NewExec(dirfd, s.path, flags, s.command)
 	}
-	return 0, s.exec.Step(c.Thread)
+	err = s.exec.Step(c.Thread)
+	if failure := s.exec.Failure; failure != nil && failure.Withheld {
+		job.Report(c.Node, c.Thread.Process.Job, failure.Reason)
+	}
+	return 0, err
 }
 
 // longestArgument is Linux's MAX_ARG_STRLEN.

@@ -68,6 +68,7 @@ func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
 	if p.real {
 		caller.Credentials = caller.Credentials.ForAccess()
 	}
+	caller.SeesSysroot = caller.HasHostRoot() && seesSysroot(c.Number)
 	p.Path, p.loaded = fs.NewPath(caller, dirfd, path, flags), true
 	p.opened = path == "" && flags&abi.AT_EMPTY_PATH != 0 && dirfd != abi.AT_FDCWD
 	p.Confine(c.resolve)

@@ -26,6 +26,8 @@ type Accessor struct {
 	// Faults are those that the thread has yet to be charged. Each private page that is made for it is one, as on Linux, even if that
 	// is done in a call, or ahead of its use.
 	Faults uint64
+	// Fetches are the pages of other kernels that it has begun to use, if its space counts those (fetched.go).
+	Fetches uint64
 
 	task          *node.Task
 	pins          []pageKey
@@ -74,6 +76,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		}
 		if p = o.pages.get(key.Index); o.modeOf(p) >= modeFor(write) {
 			x.use(o, key, p, write)
+			x.countFetch(o, key.Index, p, write)
 			return p, nil
 		}
 	}

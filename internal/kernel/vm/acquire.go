@@ -148,6 +148,8 @@ func (r acquire) recallConflicts(t *node.Task, o *Object, p *page) error {
 	}
 	if line.exclusive() && t.From == t.Node.ID {
 		t.Node.Counters.PageTransfers++
+	} else if t.From == t.Node.ID {
+		p.noteUpgrade()
 	}
 	line.passers, p.mode = nil, shared
 	o.enter(r.Page.Index, p, lineShared)
@@ -254,11 +256,13 @@ func (g pageGrant) Install(n *node.Node) {
 		return
 	}
 	if g.Data != nil && p.mode == absent {
-		o.setFrame(p, o.frameOf(g.Page.Index, g.Data))
+		o.receive(p, o.frameOf(g.Page.Index, g.Data))
 		p.setTo(pageForked, g.Forked)
 		if n.Counters.PageTransfers++; o.space != nil {
 			o.space.fetched++
 		}
+	} else if g.Mode == owned {
+		p.noteUpgrade()
 	}
 	p.mode, p.ownerEpoch = max(p.mode, g.Mode), max(p.ownerEpoch, g.OwnerEpoch)
 	p.setTo(pageCentral, g.Central)

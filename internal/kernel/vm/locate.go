@@ -31,7 +31,7 @@ func (s *Space) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
 	write := access == riscv.Write
 	if m.written {
 		p := a.pages.pages.get(addr >> pageShift)
-		if !a.pages.ready(p, write) {
+		if !a.pages.ready(p, write) || s.hides(p, access) {
 			return riscv.Page{}, false
 		}
 		if p.frame != nil {
@@ -127,7 +127,7 @@ func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (ris
 	}
 	p := o.pages.get(key.Index)
 	p.setTo(pageUnproven, p.is(pageUnproven) && access != riscv.Execute) // the core wants all of a program, even what never runs
-	if !o.ready(p, access == riscv.Write) || access == riscv.Write && o.seesStore(p, m) {
+	if !o.ready(p, access == riscv.Write) || s.hides(p, access) || access == riscv.Write && o.seesStore(p, m) {
 		return riscv.Page{}, false
 	}
 	if p.frame == nil && o.extents.has(key.Index) {

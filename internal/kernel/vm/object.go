@@ -130,7 +130,7 @@ func (o *Object) setFrame(p *page, f *frame) {
 		o.memory.release(p.frame)
 		o.frames--
 	}
-	p.clear(pageForked)
+	p.clear(pageForked | pageFetched | pageUpgraded)
 	if p.frame = f; f != nil {
 		o.frames++
 	}

@@ -188,7 +188,7 @@ func (a *arena) takeUp(addr uint64) *Mapping {
 	a.insert(&Mapping{Start: taken.Start, End: taken.end(), Prot: taken.Prot, written: true})
 	for n, data := range taken.Pages {
 		if p := o.pages.at(taken.Start>>pageShift + uint64(n)); p.mode == absent {
-			o.setFrame(p, o.frameOf(taken.Start>>pageShift+uint64(n), data))
+			o.receive(p, o.frameOf(taken.Start>>pageShift+uint64(n), data))
 			p.mode, p.ownerEpoch = shared, f.since
 			a.node().Counters.PageTransfers++
 		}

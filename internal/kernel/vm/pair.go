@@ -137,7 +137,7 @@ func (g pagePassed) Install(n *node.Node) {
 	if p.mode != absent || g.Back != (p.stay >= away) {
 		panic("a page was passed to a kernel that did not lack it")
 	}
-	o.setFrame(p, o.frameOf(g.Page.Index, g.Data))
+	o.receive(p, o.frameOf(g.Page.Index, g.Data))
 	p.mode, p.partner, p.stay, o.paired = owned, g.From, guest, true
 	if g.Back {
 		p.stay = notPassed

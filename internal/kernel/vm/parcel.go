@@ -104,7 +104,7 @@ func (a *arena) unpackPage(moved movedPage) {
 		f = o.patchedFrame(moved, base)
 	}
 	p := o.pages.at(moved.index)
-	o.setFrame(p, f)
+	o.receive(p, f)
 	p.setTo(pageForked, moved.forked)
 }
 

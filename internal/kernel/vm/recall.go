@@ -64,7 +64,7 @@ type returnedPage struct {
 func (r returnedPage) Install(n *node.Node) {
 	m := Of(n)
 	if o := m.object(r.Page.Object); o != nil && r.Data != nil {
-		o.setFrame(o.pages.at(r.Page.Index), o.frameOf(r.Page.Index, r.Data))
+		o.receive(o.pages.at(r.Page.Index), o.frameOf(r.Page.Index, r.Data))
 		o.storedAt = max(o.storedAt, r.StoredAt)
 	}
 }

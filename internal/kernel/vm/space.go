@@ -28,10 +28,12 @@ type Space struct {
 	fetched    int64  // pages, since TakeFetched
 	tour       tour
 	watched    bool
-	frozen     bool
-	thawed     node.Queue
-	usage      usage
-	assurance  assurance
+	// countsFetches says that its threads are modelled (fetched.go).
+	countsFetches bool
+	frozen        bool
+	thawed        node.Queue
+	usage         usage
+	assurance     assurance
 
 	// The rest is kept at the root.
 

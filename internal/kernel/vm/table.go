@@ -54,6 +54,10 @@ const (
 	pageForked
 	// pageReserved marks a page of a file, at its home, for which fallocate has promised a write that has not been seen yet.
 	pageReserved
+	// pageFetched marks a page that has come from another kernel, and has not been used since. pageUpgraded marks one whose other
+	// copies have been taken back, and that has not been written since (fetched.go).
+	pageFetched
+	pageUpgraded
 
 	// The rest are hints, which decide only how soon a page is asked for, and in which mode. No answer depends on them.
 
@@ -88,7 +92,7 @@ func (f *pageFlags) setTo(flag pageFlags, on bool) {
 }
 
 func (p *page) forgetHints() {
-	p.pageFlags, p.unelided = p.pageFlags&(pageKept|pageDirty|pageForked|pageReserved), 0
+	p.pageFlags, p.unelided = p.pageFlags&(pageKept|pageDirty|pageForked|pageReserved|pageFetched|pageUpgraded), 0
 }
 
 // copiesOnWrite reports whether Linux would have to copy the page at the next store.

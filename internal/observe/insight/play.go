@@ -153,7 +153,7 @@ func (p *player) advance(a *actor) {
 	for ; a.next < a.stop; a.next, a.delayed, a.done, a.since = a.next+1, false, 0, p.now {
 		s := &a.steps[a.next]
 		switch {
-		case s.doubt&p.omitted != 0:
+		case s.doubt&p.omitted != 0, s.onlyAsRun && p.placement == byModel:
 		case p.awaits(a, s.after):
 			return
 		case s.delay > 0 && !a.delayed && (s.unless == mark{} || !p.reached(s.unless)):

@@ -73,6 +73,7 @@ type step struct {
 	kernel       uint16 // on which it computed
 	leaves       bool   // that kernel afterwards
 	sleeps       bool   // its delay is a sleep
+	onlyAsRun    bool   // it takes no time where the model places threads
 	doubt        doubts
 }
 
@@ -89,7 +90,8 @@ type thread struct {
 	layout       *layout
 	instructions uint64
 	footprint    *footprint // the latest
-	endsBefore   int        // the script's ends, at its last event
+	belongings   belongings
+	endsBefore   int // the script's ends, at its last event
 	allowed      *coreSet
 	ended        bool
 	exits        bool // it ends by its own doing
@@ -195,6 +197,7 @@ func (s *script) compute(t *thread, e *event.Event) {
 	s.noteMissedWake(t)
 	s.awaitResumption(t)
 	s.keepBehind(t, count)
+	s.awaitFetches(t, e)
 	l, first := t.layout, len(t.steps)
 	work := t.followNews(step{instructions: count, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel}, e.Began)
 	work.leaves, work.kernelCycles = e.Kind == event.Leave, kernelCycles(s.costs, e)

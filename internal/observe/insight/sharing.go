@@ -57,9 +57,11 @@ func (s *script) addSharing(t *thread, e *event.Event, first int, instructions u
 	if instructions > proc.Slice {
 		shared.crowd = min(max(len(s.byTID)+s.ends-t.endsBefore, 2), s.cores)
 	}
+	fetches := e.Fetches
 	if t.last.Kind == event.Fault {
-		shared.fetches = 1 / float64(max(instructions, 1))
+		fetches++
 	}
+	shared.fetches = float64(fetches) / float64(max(instructions, 1))
 	adopt := func() {
 		t.footprint = &footprint{Footprint: footprints[0], program: t.layout.path, files: t.layout.files}
 		footprints = footprints[1:]

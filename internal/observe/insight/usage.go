@@ -64,11 +64,13 @@ func (u *usage) program(name string) *Program {
 	return entry(u.programs, name, Program{Name: name})
 }
 
+func (u *usage) pageFaults() *Call { return entry(u.calls, PageFault, Call{Name: PageFault}) }
+
 // countCall returns the row to which an event's waits are to be added, or nil.
 func (u *usage) countCall(e *event.Event) *Call {
 	var c *Call
 	if e.Faults > 0 || e.Kind == event.Fault {
-		c = entry(u.calls, PageFault, Call{Name: PageFault})
+		c = u.pageFaults()
 		c.Count += int(max(e.Faults, 1))
 	}
 	if e.Kind == event.Call {

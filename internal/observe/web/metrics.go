@@ -58,12 +58,12 @@ func oneIf(holds bool) uint64 {
 	return 0
 }
 
-// writeUsage leaves out a host that has not answered.
+// writeUsage leaves out what is not known.
 func writeUsage(w io.Writer, s chip.Status) {
 	byHost := func(name, help string, value func(chip.HostUsage) uint64) {
 		beginGauge(w, name, help)
 		for _, h := range s.Usage {
-			if h.Memory+h.Disk > 0 {
+			if isOfDisk := strings.HasPrefix(name, "disk"); isOfDisk && h.Disk > 0 || !isOfDisk && h.Memory > 0 {
 				fmt.Fprintf(w, "rookery_%s{host=\"%s\"} %d\n", name, escape.Replace(h.Host), value(h))
 			}
 		}
@@ -75,10 +75,12 @@ func writeUsage(w io.Writer, s chip.Status) {
 	byHost("disk_bytes", "Size of the disk that has the state folder.", func(h chip.HostUsage) uint64 { return h.Disk })
 	byHost("disk_free_bytes", "What is free on it.", func(h chip.HostUsage) uint64 { return h.DiskFree })
 	byHost("disk_full", "Whether it is too full for more files.", func(h chip.HostUsage) uint64 { return oneIf(h.DiskFull) })
-	beginGauge(w, "jobs", "Jobs that run or are queued, and those that wait to be collected.")
-	fmt.Fprintf(w, "rookery_jobs{state=\"unfinished\"} %d\nrookery_jobs{state=\"finished\"} %d\n", s.Jobs.Unfinished, s.Jobs.Finished)
-	beginGauge(w, "queued_jobs", "Jobs that wait, once for each host on which they do.")
-	fmt.Fprintf(w, "rookery_queued_jobs{resource=\"cores\"} %d\nrookery_queued_jobs{resource=\"memory\"} %d\n", s.Queued.ForCores, s.Queued.ForMemory)
+	if s.Jobs != nil {
+		beginGauge(w, "jobs", "Jobs that run or are queued, and those that wait to be collected.")
+		fmt.Fprintf(w, "rookery_jobs{state=\"unfinished\"} %d\nrookery_jobs{state=\"finished\"} %d\n", s.Jobs.Unfinished, s.Jobs.Finished)
+		beginGauge(w, "queued_jobs", "Jobs that wait, once for each host on which they do.")
+		fmt.Fprintf(w, "rookery_queued_jobs{resource=\"cores\"} %d\nrookery_queued_jobs{resource=\"memory\"} %d\n", s.Queued.ForCores, s.Queued.ForMemory)
+	}
 	beginGauge(w, "warnings", "How many things are full.")
 	fmt.Fprintln(w, "rookery_warnings", len(s.Warnings))
 }

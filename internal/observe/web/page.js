@@ -7,8 +7,10 @@ const rates = [
   ["instructions", "instructions"], ["state_changes", "state changes"], ["cross_kernel_changes", "across kernels"],
   ["migrations", "migrations"], ["page_transfers", "page transfers"], ["messages", "messages"], ["commits", "commits"],
 ].map(([key, name]) => ({ key, name, history: [], byKernel: [] }));
+const mostJobs = 50; // that the server lists
 const cells = [], chosen = new Set(), samples = [];
-let shown = rates[0], latest, lastClicked = 0, lastMove = 0;
+const unanswered = "Not known, since not every kernel answers.";
+let shown = rates[0], latest, following = false, lastClicked = 0, lastMove = 0;
 
 async function ask(path, method = "GET") {
   const response = await fetch(path, { method, headers: { Authorization: "Bearer " + token } });
@@ -82,8 +84,7 @@ function measure(before, now) {
 
 function drawRate(rate) {
   rate.button.setAttribute("aria-pressed", rate === shown);
-  if (!rate.history.length) return;
-  rate.figure.textContent = short(Math.round(rate.history.at(-1)));
+  rate.figure.textContent = !rate.history.length ? "–" : short(Math.round(rate.history.at(-1)));
   const { width, height } = rate.canvas, pen = rate.canvas.getContext("2d"), top = Math.max(1, ...rate.history);
   pen.clearRect(0, 0, width, height);
   pen.fillStyle = "#3b82f699";
@@ -112,23 +113,50 @@ function tally(list) {
 }
 
 function drawUsage({ usage, jobs, queued }) {
-  const size = bytes => bytes < 2 ** 30 ? `${(bytes / 2 ** 20).toFixed(0)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
+  const size = bytes => bytes === null ? "–" : bytes < 2 ** 30 ? `${(bytes / 2 ** 20).toFixed(0)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
   $("usage").replaceChildren();
   for (const h of usage) {
     const sizes = [h.memory_bytes, h.memory_used_bytes, h.memory_files_bytes, h.disk_bytes, h.disk_free_bytes];
     addRow($("usage"), [h.host ?? "this", ...sizes.map(size)]).className = h.memory_full || h.disk_full ? "trouble" : "";
   }
-  $("counts").textContent = `${jobs.unfinished} running or queued (${queued.for_cores} for cores, ${queued.for_memory} for memory) · ${jobs.finished} to be collected`;
+  $("counts").textContent = !jobs ? unanswered : `${jobs.unfinished} running or queued (${queued.for_cores} for cores, ${queued.for_memory} for memory) · ${jobs.finished} to be collected`;
+}
+
+// forgetProcesses takes away all that came of a survey, and says why. What is old must not pass for the present.
+function forgetProcesses(why) {
+  for (const id of ["processes", "calls", "pages", "moves", "arrows"]) $(id).replaceChildren();
+  samples.length = 0;
+  $("total").textContent = why;
+}
+
+function forgetLists(why) {
+  $("jobs").replaceChildren();
+  forgetProcesses(why);
+}
+
+// forgetStatus is for a page that has lost its server.
+function forgetStatus(error) {
+  latest = undefined;
+  Object.assign($("health"), { textContent: "No answer: " + error.message, className: "trouble" });
+  for (const id of ["usage", "counts", "blocked", "scale", "cores"]) $(id).replaceChildren();
+  for (const rate of rates) {
+    Object.assign(rate, { history: [], byKernel: [] });
+    drawRate(rate);
+  }
+  forgetLists("Not known.");
 }
 
 async function updateJobs() {
-  if (!$("follow").checked) return;
+  if (!latest || !$("follow").checked) return;
   const list = await ask("jobs");
+  if (!latest || !$("follow").checked) return;
   $("jobs").replaceChildren();
   for (const j of list ?? []) {
     const state = j.waits_for ? `${j.state} for ${j.waits_for}` : j.status === null ? j.state : `${j.state}: ${j.status}`, command = j.args?.join(" ") ?? "";
     addRow($("jobs"), [j.id, j.name ?? "", j.owner ?? "", state, j.seconds.toFixed(0), command]).title = command;
   }
+  const more = latest.jobs && list?.length === mostJobs ? latest.jobs.unfinished + latest.jobs.finished - mostJobs : 0;
+  if (more > 0) addRow($("jobs"), [`and ${more} more`]).firstChild.colSpan = 6;
 }
 
 function draw() {
@@ -151,17 +179,16 @@ function draw() {
   for (const button of $("faults").children) button.disabled = !ids.length && button.textContent !== "heal";
 }
 
-function begin(kernels) {
-  makeCells(kernels);
-  every(2000, updateJobs, () => $("jobs").replaceChildren());
-  every(2000, updateProcesses, error => { $("total").textContent = "Not every kernel answers: " + error.message; });
-}
-
 async function updateStatus() {
   const now = await ask("status");
-  if (latest) measure(latest, now); else begin(now.kernels);
+  if (latest) measure(latest, now); else makeCells(now.kernels);
+  if (!now.jobs && (latest?.jobs || !latest)) forgetLists(unanswered); // a survey would wait long before it failed
   latest = now;
   draw();
+  if (following) return;
+  following = true;
+  every(2000, updateJobs, () => $("jobs").replaceChildren());
+  every(2000, updateProcesses, error => forgetProcesses("Not known: " + error.message));
 }
 
 // drawWaits ranks the calls or the pages that threads were found waiting for.
@@ -202,8 +229,9 @@ function drawMoves(moves) {
 }
 
 async function updateProcesses() {
-  if (!$("follow").checked) return drawMoves([]);
+  if (!latest || !$("follow").checked) return;
   const { total, list, sample } = await ask("processes");
+  if (!latest || !$("follow").checked) return;
   if (samples.push(sample) > 10) samples.shift();
   ["calls", "pages"].forEach(drawWaits);
   drawMoves(sample.moves ?? []);
@@ -220,5 +248,6 @@ $("faults").onclick = ({ target }) => {
   $("error").textContent = "";
   ask(`fault/${target.textContent}?instances=${[...chosen]}`, "POST").catch(error => { $("error").textContent = error.message; });
 };
+$("follow").onchange = ({ target }) => forgetLists(target.checked ? "" : "Not followed.");
 makeRates();
-every(1000, updateStatus, error => Object.assign($("health"), { textContent: "No answer: " + error.message, className: "trouble" }));
+every(1000, updateStatus, forgetStatus);
