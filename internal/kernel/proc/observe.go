@@ -73,6 +73,7 @@ func (t *Thread) Record(e event.Event) {
 		e.Faults, s.faults = faults-s.faults, faults
 		e.Fetches, t.Mem.Fetches = t.Mem.Fetches, 0
 		e.Program, s.started = s.started, ""
+		t.noteCopies()
 		s.sharing.tell(&e)
 	}
 	d.batch.Events = append(d.batch.Events, e)

@@ -56,7 +56,14 @@ func (t *Thread) noteClone(flags uint64) {
 	s := &t.Stride.sharing
 	s.madeThread = flags&(abi.CLONE_VM|abi.CLONE_VFORK) == abi.CLONE_VM
 	if s.madeThread && s.space == 0 {
-		s.space, t.diary().holders.watched = newToken(t.Task.Node), nil
+		holders := &t.diary().holders
+		s.space, holders.watched = newToken(t.Task.Node), nil
+		for index := range t.Process.Space.WrittenPages { // which are all its own, since it has been alone
+			if len(holders.byPage) >= mostHeldPages*3/4 {
+				break
+			}
+			holders.take(t, event.Page{Object: s.space, Index: index}, riscv.Write)
+		}
 	}
 }
 
@@ -157,6 +164,23 @@ func (t *Thread) NoteFetch(addr uint64, access riscv.Access) {
 		holders.take(t, page, access)
 		holders.watched = nil
 	}
+}
+
+// noteCopies does for the pages that a call has used what watchPages does for the core's.
+func (t *Thread) noteCopies() {
+	holders := &t.diary().holders
+	for _, c := range t.Mem.Copies {
+		if page, shared := t.pageAt(c.Addr); shared {
+			before := holders.byPage[page]
+			if holders.take(t, page, c.Access) && !c.Fetched {
+				t.Stride.sharing.handOffs++
+			}
+			if holders.byPage[page] != before {
+				holders.watched = nil
+			}
+		}
+	}
+	t.Mem.Copies = nil
 }
 
 // NoteUnmapping forgets private pages, so that whoever maps their addresses next is not charged for them.

@@ -28,6 +28,8 @@ type Accessor struct {
 	Faults uint64
 	// Fetches are the pages of other kernels that it has begun to use, if its space counts those (fetched.go).
 	Fetches uint64
+	// Copies are the pages that its calls have used in such a space, which the core does not see.
+	Copies []Copy
 
 	task          *node.Task
 	pins          []pageKey

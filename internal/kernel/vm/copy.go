@@ -13,6 +13,7 @@ import (
 
 // rest returns the bytes from addr to the end of its page, as a system call would use them.
 func (x *Accessor) rest(addr uint64, access riscv.Access) ([]byte, error) {
+	fetches := x.Fetches
 	page, f, err := x.locate(addr, access)
 	switch {
 	case err != nil:
@@ -20,6 +21,7 @@ func (x *Accessor) rest(addr uint64, access riscv.Access) ([]byte, error) {
 	case f != nil:
 		x.Space.memory.modify(f)
 	}
+	x.noteCopy(addr, access, x.Fetches > fetches)
 	return page[addr%PageSize:], nil
 }
 
@@ -62,6 +64,7 @@ func (x *Accessor) ReadSome(addr uint64, buf []byte) (int, error) {
 		if !ok {
 			break
 		}
+		x.noteCopy(addr+uint64(done), riscv.Read, false)
 		done += copy(buf[done:], next.Bytes[:])
 	}
 	x.task.Node.Charge(done)

@@ -47,3 +47,34 @@ func (x *Accessor) countFetch(o *Object, index uint64, p page, write bool) {
 		x.Fetches++
 	}
 }
+
+// A Copy is a call's use of a page. Fetched says that it is among the thread's Fetches.
+type Copy struct {
+	Addr    uint64
+	Access  riscv.Access
+	Fetched bool
+}
+
+// mostCopies bounds those of one call.
+const mostCopies = 1 << 16
+
+func (x *Accessor) noteCopy(addr uint64, access riscv.Access, fetched bool) {
+	if !x.Space.countsFetches {
+		return
+	}
+	if c, n := (Copy{RoundDown(addr), access, fetched}), len(x.Copies); n == 0 || n < mostCopies && x.Copies[n-1] != c {
+		x.Copies = append(x.Copies, c)
+	}
+}
+
+// WrittenPages lists, by number, the private pages that have been written and that this kernel has used last.
+func (s *Space) WrittenPages(yield func(index uint64) bool) {
+	for _, a := range s.arenas {
+		for index, p := range a.pages.pages.each(everything) {
+			written := p.frame != nil && (!p.is(pageSpare) || *p.frame.page() != zeros)
+			if written && !p.is(pageFetched) && !yield(index) {
+				return
+			}
+		}
+	}
+}

@@ -8,8 +8,8 @@ import "rookery/internal/kernel/event"
 // But a move that the kernels chose is not one of the model's. So the pages that may have been the thread's own before it are
 // charged only with threads where they ran.
 
-// belongings bounds how many pages a thread has had, and how many of those it has yet to fetch after such a move.
-type belongings struct{ had, leftBehind uint64 }
+// belongings bounds how many pages a thread has made for itself, and how many of those it has yet to fetch after such a move.
+type belongings struct{ made, leftBehind uint64 }
 
 // awaitFetches goes before the instructions that have used an event's Fetches.
 func (s *script) awaitFetches(t *thread, e *event.Event) {
@@ -28,12 +28,12 @@ func (s *script) awaitFetches(t *thread, e *event.Event) {
 	} else {
 		add(e.Fetches-own, step{doubt: doubtPlacement})
 	}
-	b.had, b.leftBehind = b.had+e.Faults+e.HandOffs+e.Fetches-own, b.leftBehind-own
+	b.made, b.leftBehind = b.made+e.Faults, b.leftBehind-own
 	switch {
 	case e.Program != "":
 		*b = belongings{}
 	case e.Kind == event.Leave && e.Allowed.Has(int(e.Kernel)):
-		b.leftBehind = b.had
+		b.leftBehind = b.made
 	case e.Kind == event.Leave: // its mask has made it
 		b.leftBehind = 0
 	}

@@ -1,0 +1,75 @@
+package test
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"rookery/internal/harness/need"
+)
+
+// Each call is tried on a file that the host has, that the sysroot has, that both have, and that neither has.
+func TestEachCallLooksInTheSysrootAsUnderQemu(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, crossCompiler)
+	program := t.TempDir() + "/pathcalls"
+	onHost(t, ".", crossCompiler+" -O -static testdata/pathcalls.c -o "+program)
+	asUnderQemu(t, upWith(t, rookery(t), "--kernels", "3"), `umask 022; names=$($Q `+program+`)
+		top=$(mktemp -d /tmp/XXXXXX); trap 'rm -r $top' EXIT; cd $top # a socket's path is short
+		fill() {
+			for name in $names; do case $name in
+				*/) mkdir $1/$name ;;
+				dangling@) ln -s missing-$2 $1/dangling ;;
+				*@) ln -s $2 $1/${name%@} ;;
+				*) echo $2 >$1/$name ;;
+			esac; done
+			: >$1/$2
+		}
+		mkdir -p {.,root$top}/{host,sysroot,both,neither}
+		for dir in host both; do fill $dir hosts; fill root$top/${dir/host/sysroot} the-sysroots; done
+		for dir in host sysroot both neither; do echo "== $dir"; $Q -L root `+program+` $top/$dir; done
+		for tree in . root$top; do
+			(cd $tree; echo "== a tree"; find host sysroot both neither ! -type d -printf '%p %y %m %s %n\n' -o -print; find host sysroot both neither ! -newermt 1980-01-01) | sort
+		done`)
+}
+
+func TestNoProgramOfTheHostsIsSwappedForTheImages(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, crossCompiler, "/usr/bin/"+crossCompiler)
+	image := t.TempDir()
+	onHost(t, ".", "mkdir -p "+image+"/usr/bin; "+crossCompiler+" -O -static testdata/emulated.c -o "+image+"/usr/bin/only-in-the-image; cd "+image+"/usr/bin\n"+
+		"for name in "+crossCompiler+" seq; do cp only-in-the-image $name; done")
+	chip := upWith(t, rookery(t), "--kernels", "3", "--image", image)
+	const starter = `echo 'int execv(); int main(int n, char **v) { execv(v[1], v + 1); return 9; }' | ` + crossCompiler + ` -w -static -x c - -o start; `
+	for script, want := range map[string][]string{
+		`$Q /usr/bin/` + crossCompiler + ` exit 0`:                                 {"is the host's program", "\n126\n"},
+		`$Q ` + crossCompiler + ` exit 0`:                                          {"is the host's program", "\n126\n"},
+		starter + `$Q start /usr/bin/` + crossCompiler + ` exit 0`:                 {"is the host's program", "\n9\n"},
+		starter + `ln -s /usr/bin/` + crossCompiler + ` cc; $Q start cc exit 0`:    {"9\n"},
+		starter + `cp /usr/bin/` + crossCompiler + ` .; $Q start ` + crossCompiler: {"9\n"},
+		starter + `$Q start /usr/bin/only-in-the-image exit 3`:                     {"3\n"},
+		starter + `$Q start /usr/bin/seq exit 4`:                                   {"4\n"},
+	} {
+		got := emulate(t, chip, "rookery-riscv64", script+"; echo $?")
+		if !strings.Contains(got, want[0]) || !strings.HasSuffix(got, want[len(want)-1]) {
+			t.Errorf("%s\nprinted %q, and not %q", script, got, want)
+		}
+	}
+}
+
+// The rules are registered in a user namespace of the test's own, so no other program sees them.
+func TestTheEmulatorAsAnInterpreterOfBinfmt(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "unshare")
+	if said, err := exec.Command("unshare", "-Urm", "mount", "-t", "binfmt_misc", "none", t.TempDir()).CombinedOutput(); err != nil {
+		t.Skipf("needs Linux 6.7, in which a user namespace has its own binfmt_misc: %s", said)
+	}
+	for flags, argv0 := range map[string]string{"": "DIR/static", "OF": "DIR/static", "P": "other", "OPF": "other"} {
+		got := emulate(t, nil, "rookery-riscv64", `export ROOKERY_HOME=$PWD/store; cp $P/static .; mkdir rules
+			magic='\x7fELF\x02\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x02\x00\xf3\x00'
+			mask='\xff\xff\xff\xff\xff\xff\xff\x00\xff\xff\xff\xff\xff\xff\xff\xff\xfe\xff\xff\xff'
+			unshare -Urm bash -ec 'mount -t binfmt_misc none rules; printf %s "$0" >rules/register; exec -a other ./static argv0 read 3 exit 7' \
+				":riscv64:M::$magic:$mask:$P/$Q:`+flags+`" 3<&-; echo $?`)
+		expect(t, "with the flags "+flags+", what it printed", got, argv0+"\nEBADF\n7\n")
+	}
+}
