@@ -12,6 +12,7 @@ import (
 
 // A thread makes 100 pages, moves from kernel 0 to kernel 1, and there uses pages that have come from elsewhere.
 func TestWhichFetchesAreChargedAfterAMove(t *testing.T) {
+	const exit = 93
 	chip := config.Corvid(4)
 	transfer := float64(time.Duration(chip.ModelCosts().PageTransfer))
 	for name, c := range map[string]struct {
@@ -27,7 +28,8 @@ func TestWhichFetchesAreChargedAfterAMove(t *testing.T) {
 			m := NewModel(chip, "program", nil)
 			m.Add([]event.Event{
 				{Kind: event.Leave, PID: 1, TID: 1, Instructions: 1e6, Began: 1, Ended: 2, Faults: 100, Allowed: c.allowed},
-				{Kind: event.End, Kernel: 1, PID: 1, TID: 1, Instructions: 2e6, Began: 3, Ended: 4, Fetches: fetches, Allowed: c.allowed},
+				{Kind: event.Call, Number: exit, Kernel: 1, PID: 1, TID: 1, Instructions: 2e6, Began: 3, Ended: 4, Fetches: fetches, Allowed: c.allowed},
+				{Kind: event.End, Kernel: 1, PID: 1, TID: 1, Instructions: 2e6, Began: 5, Ended: 5, Allowed: c.allowed},
 			})
 			if err := m.Finish(); err != nil {
 				t.Fatal(err)
