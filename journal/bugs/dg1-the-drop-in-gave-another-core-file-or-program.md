@@ -9,11 +9,11 @@ Now the last value of each property is kept, the names are checked together, and
 | option | verdict |
 |---|---|
 | Build the Zve subsets | Not built. Each vector instruction would need a test of its element width, in the interpreter and the translator |
-| Refuse `max,v=false`, which by our reading leaves Zve64d on under qemu 10 | No. Its users want no vectors, and wrong code then fails loudly. The manual lists it as a difference |
+| Refuse `max,v=false`, which leaves Zve64d on under qemu 10 | No. It works in 0.3.0, its users want no vectors, and a vector instruction then fails loudly. The manual lists it as a difference |
 | Keep the model `any` as `max` | No. It was not in the manual or in `-cpu help` |
 
 ## `-L`
-Every walk of an absolute path looked in the sysroot, so `unlink` and `rename` changed it. qemu-user does so in a few calls only. `TestEachCallLooksInTheSysrootAsUnderQemu` makes 34 calls under both, on a file that one, the other, both and neither have. It was run against qemu-user 7.2, which has no `openat2`. That, `acct` and `name_to_handle_at` are not in it.
+Every walk of an absolute path looked in the sysroot, so `unlink` and `rename` changed it. qemu-user does so in a few calls only. `TestEachCallLooksInTheSysrootAsUnderQemu` makes 34 calls under both, on a file that one, the other, both and neither have. It uses qemu-user 7.2. One run against version 10, with `openat2` and `name_to_handle_at` added, agreed too. `acct` was not compared.
 A surprise: `access` and `statx` do not look there, and a link that dangles in the sysroot counts as absent.
 
 ## The host's programs
