@@ -17,6 +17,8 @@ const (
 	// memoryPerSlot is how much of the core's memory earns one slot of the allowance. A slot and its
 	// description take about a sixth of it.
 	memoryPerSlot = 2048
+	// A slot that a fork has copied has no description of its own, so copiesPerSlot of those count as one.
+	copiesPerSlot = 8
 )
 
 func allows(n *node.Node, more int) bool {
@@ -27,7 +29,9 @@ func allows(n *node.Node, more int) bool {
 func (tb *Table) fits(fd int) bool { return allows(tb.node, fd+1-ordinarySlots-tb.extra) }
 
 // Forkable reports whether the kernel has room for a copy of the table.
-func (tb *Table) Forkable() bool { return allows(tb.node, len(tb.used())-ordinarySlots) }
+func (tb *Table) Forkable() bool {
+	return allows(tb.node, (len(tb.used())-ordinarySlots)/copiesPerSlot)
+}
 
 // Movable reports whether every kernel has room for the table, so that none need be asked.
 func (tb *Table) Movable() bool { return tb.Span() <= ordinarySlots }
@@ -58,9 +62,24 @@ func (tb *Table) charge() {
 	}
 }
 
+// chargeCopy is charge for a table that a fork has just made.
+func (tb *Table) chargeCopy() {
+	tb.charge()
+	tb.rebate = tb.extra - tb.extra/copiesPerSlot
+	part.Of(tb.node).extraSlots -= tb.rebate
+}
+
+// chargeRefill has a copied slot paid for in full, when it is given another capability.
+func (tb *Table) chargeRefill(fd int) {
+	if fd >= ordinarySlots && tb.rebate > 0 {
+		tb.rebate--
+		part.Of(tb.node).extraSlots++
+	}
+}
+
 func (tb *Table) refund() {
-	part.Of(tb.node).extraSlots -= tb.extra
-	tb.extra = 0
+	part.Of(tb.node).extraSlots -= tb.extra - tb.rebate
+	tb.extra, tb.rebate = 0, 0
 }
 
 // Reserve pays for bytes that an open file keeps at a guest's wish, and reports whether there was room. All such
@@ -104,7 +123,7 @@ func (c Costs) Of(tb *Table) (bytes uint64) {
 			bytes += c[s.cap.Where(tb.node)]
 		}
 	}
-	return bytes + uint64(tb.extra*slotOverhead)
+	return bytes + uint64((tb.extra-tb.rebate)*slotOverhead)
 }
 
 // A Holder is a File that knows how many bytes of its kernel's streams it keeps there.

@@ -21,6 +21,7 @@ type Table struct {
 	slots  []slot
 	filled int   // no slot below this is free
 	extra  int   // slots that are charged to the kernel's allowance
+	rebate int   // how many of those are let off, since they are copies
 	aside  []int // see SetAside
 	// lockOwner is the process, if it has ever asked for a record lock.
 	lockOwner int32
@@ -150,6 +151,8 @@ func (tb *Table) set(fd int, s slot) {
 	if fd >= len(tb.slots) {
 		tb.slots = append(tb.slots, make([]slot, fd+1-len(tb.slots))...)
 		tb.charge()
+	} else if !s.empty() {
+		tb.chargeRefill(fd)
 	}
 	tb.slots[fd] = s
 }
@@ -167,7 +170,7 @@ func (tb *Table) Add(ticket Ticket, least int) int {
 func (tb *Table) Fork() *Table {
 	child := NewTable(tb.node)
 	child.slots, child.filled = slices.Clone(tb.used()), tb.filled
-	child.charge()
+	child.chargeCopy()
 	tb.node.Ticks += uint64(len(child.slots))
 	for _, s := range child.slots {
 		if !s.empty() {

@@ -15,14 +15,6 @@ import (
 
 func init() { codec.Register(addThread{}) }
 
-// What stops a fork bomb. Each is for one kernel.
-const (
-	// mostCrowded is how many threads of one job may wait for the core.
-	mostCrowded = 1024
-	// threadCost is the share of the memory limit that a thread stands for.
-	threadCost = 64 << 10
-)
-
 // afterVfork is the least slice that a parent has when its child has called exec: enough to get to wait,
 // if that is what it does next, before the child is placed.
 const afterVfork = Slice / 8
@@ -112,13 +104,13 @@ func (c *Clone) makeChild(t *Thread) (PID, error) {
 			return 0, err
 		}
 		n := k.node
-		if !vm.RoomToFork(n) || t.Process.Account.culled(n) || c.Flags&abi.CLONE_THREAD == 0 && !t.Process.Files.Forkable() {
-			return 0, abi.ENOMEM
-		}
-		if k.Queue.crowd(t.Process.Job) >= mostCrowded || uint64(len(k.threads)+len(k.zombies)) >= n.Self().Memory/threadCost {
-			return 0, abi.EAGAIN
+		if err := k.admitTask(t.Process); err != nil {
+			return 0, err
 		}
 		if c.Flags&abi.CLONE_THREAD == 0 {
+			if c.Flags&abi.CLONE_FILES == 0 && !t.Process.Files.Forkable() {
+				return 0, abi.ENOMEM
+			}
 			if err := c.beginFork(t); err != nil {
 				return 0, err
 			}

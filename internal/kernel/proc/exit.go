@@ -316,6 +316,7 @@ func (b *bury) Deliver(n *node.Node, _ node.ID) {
 	k, pid := Of(n), b.Report.Child
 	k.forgetTrail(traveller{ID: pid})
 	k.zombies[pid], b.Remains.end = &b.Remains, new(b.Report)
+	k.crowd.add(b.Remains.Job, 1)
 	k.tellWatchers(pid, false)
 	if root := k.roots[pid]; root != nil {
 		delete(k.roots, pid)

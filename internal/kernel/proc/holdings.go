@@ -57,7 +57,7 @@ const (
 
 // Overhead is about what the table takes of the host's memory.
 func (k *Table) Overhead() uint64 {
-	return uint64(len(k.threads)+len(k.zombies)+k.tracees)*threadOverhead + k.commandBytes + k.filterBytes
+	return uint64(k.tasks()+k.tracees)*threadOverhead + k.commandBytes + k.filterBytes
 }
 
 // holdCommand and dropCommand count the commands of the processes that are homed here, each once. A command may take

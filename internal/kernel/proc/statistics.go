@@ -58,7 +58,7 @@ func (s *Statistics) Add(other Statistics) {
 // OwnStatistics are this kernel's, as far as sysinfo needs them.
 func OwnStatistics(n *node.Node) Statistics {
 	k := Of(n)
-	return Statistics{Used: min(vm.Of(n).Used(), vm.Of(n).Allowance()), Tasks: len(k.threads) + len(k.zombies), Loads: k.load.averages}
+	return Statistics{Used: min(vm.Of(n).Used(), vm.Of(n).Allowance()), Tasks: k.tasks(), Loads: k.load.averages}
 }
 
 // fullStatistics takes time for each of the kernel's threads.

@@ -56,6 +56,7 @@ type Table struct {
 
 	load      loadAverages
 	births    births
+	crowd     crowd
 	lifetimes lifetimes
 	// sendings are the signals that this kernel has sent of itself, and that are still on their way.
 	sendings []*sending
@@ -103,7 +104,7 @@ type pointer struct {
 var part = node.NewPart(func(n *node.Node) *Table {
 	return &Table{
 		node: n, processes: map[PID]*Process{}, threads: map[PID]*Thread{}, went: map[traveller]pointer{},
-		tookAlong: map[PID]baggage{}, seen: map[PID]node.ID{},
+		tookAlong: map[PID]baggage{}, seen: map[PID]node.ID{}, crowd: crowd{byJob: map[node.Name]int{}},
 		taken: map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
 		watched:  map[PID]*pidFD{},
 		accounts: map[node.Name]*Account{}, ledgers: map[node.Name]*ledger{}, userTurns: map[uint32]*node.Queue{},

@@ -217,6 +217,7 @@ func (p *Process) addThread(c Context) *Thread {
 	t.dropStops(p.groupState.Continues)
 	p.threads = append(p.threads, t)
 	k.threads[t.TID] = t
+	k.crowd.add(p.Job, 1)
 	k.filterBytes += t.Filters.Weight()
 	delete(k.went, traveller{t.TID, true})
 	if p.Account.doomed {
@@ -235,6 +236,7 @@ func (t *Thread) remove() {
 	p.Account.ThreadLeft.WakeAll()
 	p.threads = remove(p.threads, t)
 	delete(p.table.threads, t.TID)
+	p.table.crowd.add(p.Job, -1)
 	p.table.filterBytes -= t.Filters.Weight()
 	p.pokeTakers()
 }

@@ -119,6 +119,7 @@ func (r *reap) Serve(t *node.Task) (any, error) {
 		return nil, nil
 	}
 	delete(k.zombies, r.PID)
+	k.crowd.add(z.Job, -1)
 	delete(k.taken, r.PID)
 	k.tellWatchers(r.PID, true)
 	if !z.rooted {
