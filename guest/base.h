@@ -75,25 +75,10 @@ static inline void find_cpus(void) {
         if (CPU_ISSET(id, &set)) cpu_ids[cpus++] = id;
 }
 
-/* A move may be refused with EAGAIN while kernels are cut off. A program that is meant to run through
- * that is compiled with -DPATIENT, and then says so and asks again. */
-#ifndef PATIENT
-#define PATIENT 0
-#endif
-
 static inline int64_t now_ns(void) {
     struct timespec t;
     OK(clock_gettime(CLOCK_MONOTONIC, &t));
     return t.tv_sec * 1000000000L + t.tv_nsec;
-}
-
-/* Promise 3 allows a refusal only when the destination has been silent for 8 s. The last of these
- * tries ends after the three minutes for which `rookery check` lets a chip stand still. */
-static inline void accept_refusal(int64_t asked, int tries) {
-    int64_t waited_ms = (now_ns() - asked) / 1000000;
-    if (waited_ms < 8000) FAIL("a move was refused after only %ld ms", (long)waited_ms);
-    if (tries >= 23) FAIL("a move was refused %d times running", tries);
-    dprintf(1, "note 1 refused move\n");
 }
 
 /* on_cpu moves the calling thread to the n-th CPU, modulo cpus, and pins it there. */
@@ -101,12 +86,7 @@ static inline void on_cpu(int n) {
     cpu_set_t set;
     CPU_ZERO(&set);
     CPU_SET(cpu_ids[n % cpus], &set);
-    for (int tries = 1;; tries++) {
-        int64_t asked = PATIENT ? now_ns() : 0;
-        if (sched_setaffinity(0, sizeof set, &set) == 0) return;
-        if (!PATIENT || errno != EAGAIN) FAIL("the move to CPU %d failed: %m", cpu_ids[n % cpus]);
-        accept_refusal(asked, tries);
-    }
+    if (sched_setaffinity(0, sizeof set, &set)) FAIL("the move to CPU %d failed: %m", cpu_ids[n % cpus]);
 }
 
 /* on_any_cpu undoes on_cpu. */

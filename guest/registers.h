@@ -39,15 +39,9 @@ static inline int hop_keeps_registers(int cpu, uint64_t seed) {
     before.x[11] = sizeof mask;
     before.x[12] = (uint64_t)mask;
     before.x[17] = SYS_sched_setaffinity;
-    for (int tries = 1;; tries++) {
-        int64_t asked = PATIENT ? now_ns() : 0;
-        after = before;
-        call_with_registers(&after);
-        if (!PATIENT || after.x[10] != (uint64_t)-EAGAIN) return !memcmp(&before, &after, sizeof before);
-        after.x[10] = 0;
-        if (memcmp(&before, &after, sizeof before)) return 0;
-        accept_refusal(asked, tries);
-    }
+    after = before;
+    call_with_registers(&after);
+    return !memcmp(&before, &after, sizeof before);
 }
 
 #endif

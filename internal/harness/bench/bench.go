@@ -40,8 +40,6 @@ type Options struct {
 	// Quick leaves out the cold run, and runs the peer only if its outputs are not known yet.
 	// Of failover, it leaves only the kill during build.
 	Quick bool
-	// Patient has programs ask again for a move that a fault has had refused: see guest/base.h.
-	Patient bool
 	// Rate and Duration are what day offers, in changes a second, and bursty, in calls.
 	Rate     float64
 	Duration time.Duration

@@ -45,13 +45,9 @@ func (s *session) compile(name string, args ...string) (rig.Job, error) {
 	if err == nil {
 		err = os.CopyFS(dir, guest.Workloads)
 	}
-	patient := "-DPATIENT=0"
-	if s.Patient {
-		patient = "-DPATIENT=1"
-	}
 	if err == nil {
 		_, err = rig.Output(s.Binary.Command(s.ctx, "run", "--kernels", "1", "--image", s.Image, "--dir", dir,
-			"gcc", "-O2", "-static", "-pthread", patient, "-o", name, "workloads/"+name+".c", "-lm"))
+			"gcc", "-O2", "-static", "-pthread", "-o", name, "workloads/"+name+".c", "-lm"))
 	}
 	return rig.Job{Dir: dir, Args: append([]string{"./" + name, fmt.Sprint(s.Seed), decimal(s.Scale)}, args...)}, err
 }

@@ -127,7 +127,6 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 	if o.Running != nil { // it may still have the files of an earlier run
 		r.objects.Store(r.began.UnixMilli())
 	}
-	r.history.ClocksMayJump = o.Running != nil
 	var all sync.WaitGroup
 	all.Go(func() { r.fail("the chip gave up: %v", r.chip.Watch(r.ctx)) })
 	all.Go(func() { r.conduct(&all) })

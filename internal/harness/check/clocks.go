@@ -111,8 +111,3 @@ func (b *breaker) build(want []string, text string) error {
 	}
 	return nil
 }
-
-// clockMayHaveJumped reports whether a clock may have been set during a call.
-func (h *History) clockMayHaveJumped(c *Call) bool {
-	return h.ClocksMayJump || slices.ContainsFunc(h.Faults, func(f Fault) bool { return f.Kind == "skew" && c.Start < f.End && f.Start < c.End })
-}

@@ -15,10 +15,10 @@ import (
 	"rookery/internal/harness/rig"
 )
 
-// A cut outlasts its minority, and a long one also the moves that it holds up, so that they are refused.
+// A cut outlasts its minority, and a long one also every kernel's patience with a silent one.
 const (
 	shortCut = 2 * stopsWithin
-	longCut  = refusedAfter + shortCut
+	longCut  = 8*time.Second + shortCut
 )
 
 // breaker does one fault after another, each to a chip that is whole.

@@ -23,8 +23,6 @@ type History struct {
 	Footprints []Footprint
 	// Trouble is what ended the run early: a job that died, a kernel that halted, a chip that stood still.
 	Trouble []string
-	// ClocksMayJump says that the faults were done by others, who may have set a host's clock.
-	ClocksMayJump bool
 }
 
 // Agent is one guest thread, with a client of its own.

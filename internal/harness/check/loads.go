@@ -27,7 +27,7 @@ type background struct {
 
 func (r *run) prepareLoads(ctx context.Context) error {
 	o := r.Bench
-	o.Seed, o.Quick, o.Patient = r.Seed, true, len(r.Faults) > 0 || r.Running != nil
+	o.Seed, o.Quick = r.Seed, true
 	for _, name := range r.Loads {
 		next, err := bench.Background(ctx, name, o, r.scratch)
 		if err != nil {

@@ -24,10 +24,6 @@ const (
 // stopsWithin is how long the minority side of a cut may go on.
 const stopsWithin = 2 * time.Second
 
-// refusedAfter is how long a destination must have been silent before a move to it may be refused. A kernel
-// measures that by its own clock, which moves a window at a time.
-const refusedAfter, clockStep = 8 * time.Second, 100 * time.Millisecond
-
 // Violation is a broken promise, or one that could not be shown to be kept.
 type Violation struct {
 	Promise Promise
@@ -109,9 +105,9 @@ func verifyThread(h *History, a Agent, calls []*Call) []Violation {
 			return broke(OnePlace, "found %d of its registers and words of memory changed", c.Damage)
 		case !a.Roams && place >= 0 && int(c.CPU) != place:
 			return broke(OnePlace, "ran on CPU %d, though it was last moved to CPU %d", c.CPU, place)
-		case c.Op == Move && c.Err == syscall.EAGAIN && c.End-c.Start < refusedAfter-clockStep && !h.clockMayHaveJumped(c):
-			return broke(OnePlace, "was refused a move after only %v", c.End-c.Start)
-		case (c.Op == Move || c.Op == Push) && c.Err == syscall.EAGAIN:
+		case c.Op == Move && c.Err == syscall.EAGAIN:
+			return broke(OnePlace, "was refused a move after %v", c.End-c.Start)
+		case c.Op == Push && c.Err == syscall.EAGAIN:
 		case c.Object.Kind == "" && c.Err != 0:
 			return broke(Saved, "could not %s: %v", c.Op, c.Err)
 		}

@@ -107,8 +107,8 @@ func newStory() *story {
 
 	add("last", eve, 6000, 6001, Call{Object: Object{Word, 8}, Op: Write, In: 4})
 	add("after last", ann, 6002, 6003, Call{Object: Object{Word, 8}, Op: Read, Out: 4})
-	add("refused move", bob, 6004, 14004, Call{Op: Move, In: 4, Err: syscall.EAGAIN})
-	add("after the refusal", bob, 14005, 14006, Call{Op: Work})
+	add("slow move", bob, 6004, 14004, Call{Op: Move, In: 1})
+	add("after the slow move", bob, 14005, 14006, Call{Op: Work})
 	return s
 }
 
@@ -155,9 +155,9 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		{"a load follows munmap", "load after unmap", succeed, Withdrawn},
 		{"a derive follows a revoke", "refused derive", succeed, Withdrawn},
 		{"a move goes elsewhere", "settle", func(c *Call) { c.CPU = 3 }, OnePlace},
-		{"a refused move happens", "refused move", func(c *Call) { c.CPU = 4 }, OnePlace},
-		{"a refused move happens later", "after the refusal", func(c *Call) { c.CPU = 4 }, OnePlace},
-		{"a move is refused too soon", "refused move", func(c *Call) { c.End -= 101 * ms }, OnePlace},
+		{"a slow move does not happen", "slow move", func(c *Call) { c.In = 4 }, OnePlace},
+		{"a slow move is undone", "after the slow move", func(c *Call) { c.CPU = 4 }, OnePlace},
+		{"a slow move is refused", "slow move", func(c *Call) { c.Err = syscall.EAGAIN }, OnePlace},
 		{"a register changes", "work", func(c *Call) { c.Damage = 1 }, OnePlace},
 		{"a thread goes back in time", "add", func(c *Call) { c.Serial-- }, OnePlace},
 		{"a minority goes on", "delayed", func(c *Call) { c.End = 3001 * ms }, Majority},

@@ -11,22 +11,6 @@ import (
 
 func init() { codec.Register((*SetAffinity)(nil), GetAffinity{}, node.Set(nil)) }
 
-// Pin is sched_setaffinity on oneself. It returns ErrWait, nil if the thread will be on an allowed
-// kernel before its next instruction, or EAGAIN with nothing changed.
-func (search *Search) Pin(t *proc.Thread, affinity node.Set) error {
-	n := t.Task.Node
-	if err := checkAffinity(t, affinity); err != nil {
-		return err
-	}
-	if search.ask.Begun() || !(&proc.Context{Affinity: affinity, Needs: t.Needs}).MayRunOn(n, n.ID) {
-		if err := search.step(t.Task, t, wish{affinity: affinity, mostMoved: mostMovedOnDemand, patience: pinPatience}); err != nil {
-			return err
-		}
-	}
-	t.Affinity = affinity
-	return nil
-}
-
 // checkAffinity refuses a set with no core that can hold the thread's registers.
 func checkAffinity(t *proc.Thread, affinity node.Set) error {
 	n := t.Task.Node

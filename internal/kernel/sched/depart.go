@@ -12,11 +12,11 @@ const (
 	// alone, its working set follows, and its cold pages stay behind.
 	mostMovedOnDemand = 4 << 20
 
-	// How long a search may take: one that a guest asked for outlasts a take-over, and one that is only
+	// How long a search may take: one for a thread that may not stay outlasts a take-over, and one that is only
 	// for speed does not hold a new process up for long.
-	pinPatience   = 8 * node.Second
-	placePatience = 250 * node.Millisecond
-	retryAfter    = 10 * node.Millisecond
+	evictionPatience = 8 * node.Second
+	placePatience    = 250 * node.Millisecond
+	retryAfter       = 10 * node.Millisecond
 
 	// trialTicks is how long a new program runs before it is placed. That costs less than a move does, and one
 	// that has ended by then needs none. It is longer between hosts, as a move is.
@@ -101,7 +101,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) (held bool) {
 	t.Newborn = false
 	d.wish = wish{affinity: t.Affinity, mostMoved: mostMovedOnDemand, patience: placePatience}
 	if t.Plans.Evicted = !t.MayRunOn(n, n.ID); t.Plans.Evicted {
-		d.reason, d.wish.patience, d.wish.desperate = forbidden, pinPatience, d.retry != 0
+		d.reason, d.wish.patience, d.wish.desperate = forbidden, evictionPatience, d.retry != 0
 	} else if p := t.Process; s.homeward(t) {
 		d.reason, d.wish.affinity = gathered, node.Set{p.Home}
 	} else if p.Gathered() {

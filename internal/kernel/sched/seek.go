@@ -8,6 +8,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
 	"rookery/internal/riscv"
 )
 
@@ -203,6 +204,7 @@ func (s *Scheduler) takeVacated(r *seek) (_ node.ID, found bool) {
 // A Search is one attempt to reserve room for a thread, made by the kernel that has it.
 type Search struct {
 	ask      node.Ask
+	first    node.ID // the kernel at which it began
 	join     bool
 	bytes    uint64
 	space    node.Name
@@ -215,7 +217,7 @@ type wish struct {
 	load     int // as in seek
 	// mostMoved is the most memory that is worth sending to keep the process whole.
 	mostMoved uint64
-	patience  int64
+	patience  int64 // or machine.Never
 	// desperate says that the thread may not stay, and has been refused already. It then asks for no room for its pages.
 	desperate bool
 }
@@ -225,9 +227,8 @@ type wish struct {
 func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 	n, p := task.Node, t.Process
 	var r *seek
-	var first node.ID
 	if !search.ask.Begun() {
-		*search = Search{bytes: p.Space.Resident(), space: p.Space.Name(), deadline: n.Now() + w.patience}
+		*search = Search{bytes: p.Space.Resident(), space: p.Space.Name(), deadline: n.Now() + min(w.patience, machine.Never-n.Now())}
 		insist := t.Plans.TurnedAway && t.Plans.Evicted
 		follows := search.bytes / uint64(max(len(p.Threads()), 1))
 		if !p.Movable() || search.bytes > w.mostMoved || insist {
@@ -241,11 +242,11 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 			Load: w.load, Seen: []sighting{{Kernel: n.ID}}, Follows: follows, Deadline: search.deadline,
 		}
 		var found bool
-		if first, found = Of(n).choose(r); !found {
+		if search.first, found = Of(n).choose(r); !found {
 			return abi.EAGAIN
 		}
 	}
-	v, err := node.Do[verdict](task, &search.ask, first, r)
+	v, err := node.Do[verdict](task, &search.ask, search.first, r)
 	if err == node.ErrWait && n.Now() < search.deadline {
 		return task.WakeAt(search.deadline)
 	}

@@ -41,9 +41,9 @@ func (c *Call) loadCPUSet(addr, size uint64) (set node.Set, err error) {
 }
 
 type affinityState struct {
-	set    node.Set
-	read   bool
-	search sched.Search
+	set  node.Set
+	read bool
+	pin  sched.Pin
 }
 
 var affinityOf = stateOf[affinityState]()
@@ -57,7 +57,7 @@ func sysSetAffinity(c *Call) (_ uint64, err error) {
 		s.read = true
 	}
 	if c.tid(0) == c.Thread.TID {
-		return 0, s.search.Pin(c.Thread, s.set)
+		return 0, s.pin.Step(c.Thread, s.set)
 	}
 	return 0, c.Ask.Do(c.Task, c.Node.ID, &sched.SetAffinity{TID: c.tid(0), Affinity: s.set, By: c.Thread.Credentials})
 }

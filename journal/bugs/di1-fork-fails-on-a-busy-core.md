@@ -1,4 +1,4 @@
-# cb1: `fork` failed where Linux's would not
+# di1: `fork` failed where Linux's would not
 
 **How it showed.** With ample memory and no `--pids`, a fork gave `EAGAIN` once 1,024 threads of its job waited for the core. That ended a day of 40,000 processes on 256 kernels.
 One job that leaked sleeping threads failed other jobs' forks on that kernel. By reading, so did one whose records filled a kernel, and a process with 10,000 descriptors could have only about 60 children for each GiB of its core.
