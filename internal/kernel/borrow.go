@@ -259,7 +259,7 @@ func (r askLoan) answer(t *node.Task) loan {
 		l.Bytes = m.Lend(r.Bytes, r.ForFiles)
 	}
 	if r.Holdings {
-		l.Holdings = proc.Of(t.Node).Holdings(node.Name{}, r.Costs)
+		l.Holdings = proc.Of(t.Node).Holdings(r.Costs)
 	}
 	return l
 }

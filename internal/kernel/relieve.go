@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"fmt"
+	"slices"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -91,13 +92,18 @@ type burden struct {
 func (r askBurden) Serve(t *node.Task) (any, error) { return r.answer(t.Node), nil }
 
 func (r askBurden) answer(n *node.Node) (b burden) {
-	costs, counted := make(caps.Costs, n.Kernels()), map[vm.ObjectID]bool{}
+	costs, all := make(caps.Costs, n.Kernels()), proc.Of(n).Processes()
 	costs[r.Kernel] = r.PerOpenFile
-	for _, p := range proc.Of(n).Processes() {
+	transient := make([][]vm.Use, len(all))
+	for i, p := range all {
+		transient[i] = slices.DeleteFunc(p.Space.Uses(), func(use vm.Use) bool { return !use.Transient })
+	}
+	for i, shared := range vm.Divide(transient, vm.Of(n).Held) {
+		p := all[i]
 		open := costs.Of(p.Files) + r.Charges.Of(p.Files)
 		bytes := open
 		if n.ID == r.Kernel {
-			bytes += p.Space.Weight() + p.Space.TransientWeight(counted)
+			bytes += p.Space.Weight() + shared
 		}
 		b.add(burden{bytes, open, proc.Victim{Kernel: n.ID, PID: p.PID, Bytes: bytes}})
 	}

@@ -90,36 +90,53 @@ func (c *Command) cost() (bytes uint64) {
 	return bytes * commandCopies
 }
 
-// Holdings are those of one job on this kernel, or of all for the zero Name. With costs, open files count too,
-// and a command that is not shared.
+// holders lists a process for each address space of one job here, or of all for the zero Name, and reports whether memory is about to come free.
 // A process that is dying counts against the chip, so that no smaller one is killed in its place, but not against its job's quota.
-func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
-	h, seen := Holdings{Freeing: k.node.Now() < k.freeingUntil}, map[*vm.Space]bool{}
-	files := map[vm.ObjectID]bool{}
+func (k *Table) holders(job node.Name) (holders []*Process, freeing bool) {
+	freeing, seen := k.node.Now() < k.freeingUntil, map[*vm.Space]bool{}
 	for _, p := range k.Processes() {
 		switch {
 		case job != node.Name{} && p.Job != job:
 		case p.Condemned:
-			h.Freeing = true
+			freeing = true
 		case p.Dying() && job != node.Name{}:
 		case !seen[p.Space]:
-			seen[p.Space] = true
-			bytes := p.Space.Proportional() + p.Space.SharedWeight(files) + costs.Of(p.Files) + uint64(p.tracees.count())*threadOverhead
-			if costs != nil && p.atHome() && p.attributes.Command != nil && p.attributes.Command.holders == 1 {
-				bytes += p.attributes.Command.cost()
-			}
-			for _, t := range p.threads {
-				bytes += t.Filters.Weight()
-			}
-			var excused uint64
-			if job == (node.Name{}) {
-				excused = min(bytes, p.Space.Excused())
-			}
-			part := Portion{Victim{k.node.ID, p.PID, bytes}, int64(bytes - excused), Badness(k.node, 0, p.groupState.OOMAdjust)}
-			h.add(Holding{p.Job, bytes, []Portion{part}, excused})
+			seen[p.Space], holders = true, append(holders, p)
 		}
 	}
+	return holders, freeing
+}
+
+// portion is that of a process which has so many bytes here, beside the records of its tracees and filters.
+func (p *Process) portion(bytes uint64) Portion {
+	bytes += uint64(p.tracees.count()) * threadOverhead
+	for _, t := range p.threads {
+		bytes += t.Filters.Weight()
+	}
+	return Portion{Victim: Victim{p.table.node.ID, p.PID, bytes}, Bias: Badness(p.table.node, 0, p.groupState.OOMAdjust)}
+}
+
+// Holdings are those of all jobs on this kernel. With costs, open files count too, and a command that is not shared.
+func (k *Table) Holdings(costs caps.Costs) Holdings {
+	holders, freeing := k.holders(node.Name{})
+	h, uses := Holdings{Freeing: freeing}, make([][]vm.Use, len(holders))
+	for i, p := range holders {
+		uses[i] = p.Space.Uses()
+	}
+	for i, shared := range vm.Divide(uses, vm.Of(k.node).Held) {
+		p := holders[i]
+		part := p.portion(p.Space.Proportional() + shared + costs.Of(p.Files))
+		if costs != nil && p.atHome() && p.attributes.Command != nil && p.attributes.Command.holders == 1 {
+			part.Bytes += p.attributes.Command.cost()
+		}
+		h.addPortion(p.Job, part, min(part.Bytes, p.Space.Excused()))
+	}
 	return h
+}
+
+func (h *Holdings) addPortion(job node.Name, part Portion, excused uint64) {
+	part.Blamed = int64(part.Bytes - excused)
+	h.add(Holding{job, part.Bytes, []Portion{part}, excused})
 }
 
 // Add adds those of another kernel.

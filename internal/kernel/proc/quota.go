@@ -19,12 +19,12 @@ import (
 // So it cannot pass that by more than a step on each kernel, or what one call takes, nor end before it has been judged.
 
 func init() {
-	codec.Register(admitThread{}, discharge{}, (*usageReport)(nil), (*reporting)(nil), (*inspection)(nil), askHoldings{}, Holdings{}, (*condemn)(nil))
+	codec.Register(admitThread{}, discharge{}, (*usageReport)(nil), (*reporting)(nil), (*inspection)(nil), (*condemn)(nil))
 }
 
 // A Quota bounds a whole job, on all kernels together. Zero is no bound.
 type Quota struct {
-	// Memory is the bytes that its processes may hold, privately or in shared mappings that they can write.
+	// Memory is the bytes that its processes may hold, privately, in shared memory, or in files that they have mapped to write.
 	Memory uint64
 	// Threads counts the first thread of each process too.
 	Threads int
@@ -46,9 +46,11 @@ type ledger struct {
 	quota   Quota
 	threads int
 	// usage has each kernel's last report, and bound is their sum. Shared pages are in it many times.
-	usage      map[node.ID]usage
-	kernels    node.Set
-	bound      uint64
+	usage   map[node.ID]usage
+	kernels node.Set
+	bound   uint64
+	// left is at least the shared memory that has dropped out of the reports and is still there, since the job maps it elsewhere.
+	left       uint64
 	inspecting bool
 	// grown counts the reports of growth. The job has been found within its quota after the first cleared of them.
 	grown, cleared uint64
@@ -87,6 +89,9 @@ type tenant struct {
 	job       node.Name
 	processes []*Process
 	reported  uint64
+	// Since the last report, so many bytes have been divided from a fork's, and so many of shared memory have left. Both may be growth
+	// that does not show here. memory is how much of that it had at the last look.
+	divided, left, memory uint64
 	// unjudged counts its reports of growth that have no answer yet.
 	unjudged int
 }
@@ -112,14 +117,17 @@ func (k *Table) ReportUsage() (step uint64) {
 	}
 	for _, t := range k.tenants {
 		t.processes = slices.DeleteFunc(t.processes, func(p *Process) bool { return k.processes[p.PID] != p })
-		var bytes, part uint64
+		var bytes, memory, part uint64
 		files := map[vm.ObjectID]bool{}
 		for _, p := range t.processes {
-			bytes, part = bytes+p.Space.Weight()+p.Space.SharedWeight(files), p.quota.Memory/usageParts
+			shared, its := p.Space.SharedWeight(files)
+			bytes, memory, part = bytes+p.Space.Weight()+shared, memory+its, p.quota.Memory/usageParts
+			t.divided += p.Space.TakeDivided()
 		}
-		if grown := bytes > t.reported; grown || bytes+2*part < t.reported {
-			t.reported = bytes + part
-			k.node.Spawn(&reporting{tenant: t, report: usageReport{Job: t.job, Usage: usage{t.reported, bytes}, Grown: grown}})
+		t.left, t.memory = t.left+t.memory-min(t.memory, memory), memory
+		if grown := bytes+t.divided+t.left > t.reported; grown || bytes+2*part < t.reported {
+			k.node.Spawn(&reporting{tenant: t, report: usageReport{Job: t.job, Usage: usage{bytes + part, bytes}, Left: t.left, Grown: grown}})
+			t.reported, t.divided, t.left = bytes+part, 0, 0
 			if grown {
 				t.hold()
 			}
@@ -136,6 +144,13 @@ func (t *tenant) hold() {
 			thread.Attention = true
 		}
 	}
+}
+
+// PaysToMoveWhole reports that the process would then count for notably more against its job's quota, since the pages that it shares
+// with its forks would be copied.
+func (p *Process) PaysToMoveWhole() bool {
+	least := p.quota.Memory / usageParts
+	return least > 0 && p.Space.Resident() > least && p.Space.Weight() > p.Space.Proportional()+least
 }
 
 // awaitsVerdict reports whether the process's threads are held.
@@ -167,6 +182,7 @@ type usage struct{ Bytes, Measured uint64 }
 type usageReport struct {
 	Job   node.Name
 	Usage usage
+	Left  uint64 // as in a tenant
 	Grown bool
 
 	ledger *ledger
@@ -178,6 +194,7 @@ func (r *usageReport) Serve(t *node.Task) (any, error) {
 		if r.ledger = Of(t.Node).ledgers[r.Job]; r.ledger == nil {
 			return nil, nil
 		}
+		r.ledger.left += r.Left
 		if r.ledger.note(t.Node, t.From, r.Usage); r.Grown {
 			r.ledger.grown++
 			r.number = r.ledger.grown
@@ -199,23 +216,27 @@ func (l *ledger) note(n *node.Node, kernel node.ID, now usage) {
 	if l.kernels.Add(kernel); now.Bytes == 0 { // the job has left, and must not wait for that kernel again
 		l.kernels.Remove(kernel)
 	}
-	if l.bound > l.quota.Memory && !l.inspecting {
+	if l.mayBeOver() && !l.inspecting {
 		l.inspecting = true
 		n.Spawn(&inspection{ledger: l})
 	}
 }
 
+func (l *ledger) mayBeOver() bool { return l.bound+l.left > l.quota.Memory }
+
 // An inspection counts a job's memory exactly, again and again for as long as the reports add up to too much.
 type inspection struct {
 	ledger *ledger
-	round  node.Round
+	count  reckoning
 	next   int64
 	// covers is how many reports of growth had come when the last count began. A later one need not wait for next.
 	covers uint64
-	// dropping says that the last count was too high. Before a kill, this one has the job's kernels drop their copies of its pages.
-	dropping bool
-	victim   Victim
-	kill     node.Ask
+	// left is the ledger's at that time.
+	left uint64
+	// confirming says that the last count was too high. A kill takes two, since a page that moves can be met twice.
+	confirming bool
+	victim     Victim
+	kill       node.Ask
 }
 
 // condemn sees the victim's kill through. It returns nil or ErrWait.
@@ -239,27 +260,24 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 	if l.condemning && r.condemn(t) != nil {
 		return nil, node.ErrWait
 	}
-	if r.round.Len() == 0 && (l.bound <= l.quota.Memory || l.threads == 0) {
+	if !r.count.begun() && (!l.mayBeOver() || l.threads == 0) {
 		l.inspecting = false
 		l.judged.WakeAll()
 		return nil, nil
 	}
-	if r.round.Len() == 0 {
+	if !r.count.begun() {
 		if n.Now() < r.next && l.grown == r.covers {
 			_ = l.urged.Wait(t)
 			return nil, t.WakeAt(r.next)
 		}
-		r.covers = l.grown
+		r.covers, r.left = l.grown, l.left
 	}
-	if err := r.round.AskAll(t, l.kernels, askHoldings{l.job, r.dropping}); err != nil {
+	all, memory, err := r.count.step(t, l.kernels, askClaims{l.job, r.confirming})
+	if err != nil {
 		return nil, err
 	}
-	var all Holdings
-	for i := range r.round.Len() {
-		answer, _ := r.round.Answer(i)
-		all.Add(answer.(Holdings))
-	}
-	r.round, r.next = node.Round{}, n.Now()+inspectionGap
+	l.left -= r.left - min(r.left, memory)
+	r.count, r.next = reckoning{}, n.Now()+inspectionGap
 	victim, found := all.Victim()
 	within := len(all.Jobs) == 0 || all.Jobs[0].Bytes <= l.quota.Memory
 	if within {
@@ -267,7 +285,7 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 		l.judged.WakeAll()
 	}
 	over := found && !within
-	if r.dropping = over && !r.dropping; r.dropping {
+	if r.confirming = over && !r.confirming; r.confirming {
 		r.next = n.Now()
 	} else if over {
 		if r.victim = victim; r.condemn(t) != nil {
@@ -277,21 +295,6 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 		r.next = n.Now() + inspectionGap/10 // little is shared, so it is really close to its quota
 	}
 	return r.Serve(t)
-}
-
-type askHoldings struct {
-	Job  node.Name
-	Drop bool
-}
-
-func (r askHoldings) Serve(t *node.Task) (any, error) {
-	k := Of(t.Node)
-	for _, p := range k.Processes() {
-		if r.Drop && p.Job == r.Job {
-			p.Space.DropCopies()
-		}
-	}
-	return k.Holdings(r.Job, nil), nil
 }
 
 // condemn is served where the process holds the most, and then at its home. It fails with ESRCH if that has left, or is ending anyway.

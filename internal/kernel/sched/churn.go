@@ -80,7 +80,7 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 		return // a compiler, say, which would do little else than fetch its memory
 	case n.Config.ManyHosts && p.Solitary() && wouldCrawl(t):
 		return
-	case !p.Movable() || size > mostMovedToBalance || !t.MayRunOn(n, partner):
+	case !p.Movable() || size > mostMovedToBalance || !t.MayRunOn(n, partner) || p.PaysToMoveWhole():
 		s.propose(t, 0)
 	case now >= c.room.Given+reservationTime || size > c.room.Bytes || !t.MayRunOn(n, c.room.Name.Home):
 		return

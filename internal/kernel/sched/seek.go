@@ -231,7 +231,7 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 		*search = Search{bytes: p.Space.Resident(), space: p.Space.Name(), deadline: n.Now() + min(w.patience, machine.Never-n.Now())}
 		insist := t.Plans.TurnedAway && t.Plans.Evicted
 		follows := search.bytes / uint64(max(len(p.Threads()), 1))
-		if !p.Movable() || search.bytes > w.mostMoved || insist {
+		if !p.Movable() || search.bytes > w.mostMoved || insist || p.PaysToMoveWhole() {
 			search.join, search.bytes = true, 0
 		}
 		if !search.join || w.desperate {

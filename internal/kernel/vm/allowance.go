@@ -5,7 +5,6 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
-	"rookery/internal/riscv"
 )
 
 // A kernel may use as much memory as its allowance. That starts as its share of a pool, and the kernels of a pool lend
@@ -300,40 +299,4 @@ func (m *Memory) Dismiss() { m.allowance.answer(true) }
 func (a *allowance) answer(lenient bool) {
 	a.refused, a.lenient = a.waiters.Tasks(), lenient
 	a.wake()
-}
-
-// Proportional is Weight, with each frame divided among those that share it. It takes time for every page.
-func (s *Space) Proportional() uint64 {
-	bytes := s.records
-	for _, a := range s.arenas {
-		for _, p := range a.pages.pages.each(everything) {
-			if p.frame != nil {
-				bytes += PageSize / uint64(p.frame.refs)
-			}
-		}
-	}
-	return bytes
-}
-
-// SharedWeight is what this kernel holds of the files that the space may store to, which includes its shared anonymous
-// memory. Files in counted are left out, and the others are added to it.
-func (s *Space) SharedWeight(counted map[ObjectID]bool) uint64 { return s.sharedWeight(counted, false) }
-
-// TransientWeight is the part of that which ends with its mappings.
-func (s *Space) TransientWeight(counted map[ObjectID]bool) uint64 {
-	return s.sharedWeight(counted, true)
-}
-
-func (s *Space) sharedWeight(counted map[ObjectID]bool, onlyTransient bool) (bytes uint64) {
-	for _, a := range s.arenas {
-		for _, m := range a.mappings {
-			if !m.Shared || m.Prot&riscv.Write == 0 || m.Source == nil || counted[m.Source.Object] || onlyTransient && !m.Source.Transient {
-				continue
-			}
-			if o := s.memory.files.Look(m.Source.Object); o != nil {
-				counted[o.id], bytes = true, bytes+uint64(o.frames)*PageSize
-			}
-		}
-	}
-	return bytes
 }

@@ -145,6 +145,9 @@ func (o *Object) setFrame(p *page, f *frame) {
 // own returns the frame of an owned page, ready to be written. An empty page starts as beneath.
 func (o *Object) own(index uint64, beneath *[PageSize]byte) *frame {
 	p := o.pages.at(index)
+	if o.space != nil && p.copiesOnWrite() {
+		o.space.divided++
+	}
 	if p.clear(pageGuessed | pageSpare | pageForked); p.frame == nil || p.frame.refs > 1 {
 		if p.frame != nil {
 			beneath = p.frame.page()

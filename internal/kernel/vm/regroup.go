@@ -42,7 +42,8 @@ func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 	share, after, files := n.ShareOf(n.ID), presentPool(n), map[ObjectID]bool{}
 	for _, name := range m.spaceNames() {
 		s := m.spaces[name]
-		s.assurance.regroup(before, after, a.bytes+2*a.margin, s.Proportional()+s.SharedWeight(files)) // it may have been about to borrow
+		shared, _ := s.SharedWeight(files)
+		s.assurance.regroup(before, after, a.bytes+2*a.margin, s.Proportional()+shared) // it may have been about to borrow
 	}
 	a.bytes = max(share, m.Charged()+m.expected+2*a.margin)
 	a.debt, a.dryUntil, a.latecomer = a.bytes-share, 0, true // a pass that is under way proves nothing

@@ -26,6 +26,7 @@ type Space struct {
 	mapsShared bool
 	records    uint64 // its share of Memory.records
 	fetched    int64  // pages, since TakeFetched
+	divided    uint64 // pages, since TakeDivided
 	tour       tour
 	watched    bool
 	frozen     bool

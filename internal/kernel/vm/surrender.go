@@ -60,19 +60,19 @@ func (o *Object) letGo(index uint64, p *page) {
 // A reader need not tell the home. Frames that were given ahead in vain go too.
 func (m *Memory) DropCopies() {
 	for _, o := range m.objects() {
-		o.dropCopies(true)
+		o.dropCopies()
 	}
 }
 
-// DropCopies is the same for the private pages of one space.
-func (s *Space) DropCopies() {
+// DropSpares frees the frames that a space was given ahead in vain.
+func (s *Space) DropSpares() {
 	for _, a := range s.arenas {
-		a.pages.dropCopies(false)
+		a.dropSpares()
 	}
 }
 
-// dropCopies leaves those that OwnLastingCopies is for, if it is sparing.
-func (o *Object) dropCopies(sparing bool) {
+// dropCopies leaves those that OwnLastingCopies is for.
+func (o *Object) dropCopies() {
 	if o.space != nil {
 		o.arena().dropSpares()
 	}
@@ -83,7 +83,7 @@ func (o *Object) dropCopies(sparing bool) {
 		o.touch()
 	}
 	for index, p := range o.pages.each(everything) {
-		if o.isIdleCopy(index, p) && !p.is(pageKept) && !(sparing && o.isLasting(p)) {
+		if o.isIdleCopy(index, p) && !p.is(pageKept) && !o.isLasting(p) {
 			o.letGo(index, p)
 			p.setTo(pageLost, !o.id.isFile()) // a thread that keeps coming back for private pages is better off at their home
 		}
