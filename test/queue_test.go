@@ -74,7 +74,8 @@ func TestBlockedKernelHoldsUpNoOthers(t *testing.T) {
 			waitUntil(t, "new jobs keep clear of it", func() bool { return run(t, on(t, chip, "exec", "sh", "-c", "echo $TMPDIR")) != "\n" })
 			ps, jobs := begin(t, on(t, chip, "ps")), begin(t, on(t, chip, "jobs"))
 			proc := begin(t, on(t, chip, "exec", "sh", "-ec", `cat /proc/[0-9]*/cmdline || true`))
-			totals := begin(t, on(t, chip, "exec", "sh", "-ec", `cat /proc/meminfo /proc/locks & df /dev/shm; wait $!`))
+			partial := begin(t, on(t, chip, "exec", "sh", "-ec", `cat /proc/locks & df /dev/shm; wait $!`))
+			totals := begin(t, on(t, chip, "exec", "cat", "/proc/meminfo"))
 			compile := begin(t, on(t, chip, "exec", "--memory", "300m", "sh", "-ec", `echo 'int main() { return 7; }' | cc -xc -; ./a.out`))
 			for _, list := range []string{
 				ps.ends(125, "processes of kernels ["+kernel+"] are missing"),
@@ -86,7 +87,7 @@ func TestBlockedKernelHoldsUpNoOthers(t *testing.T) {
 				}
 			}
 			compile.ends(7)
-			totals.ends(0)
+			partial.ends(0)
 			changedAt := func() string { return run(t, on(t, chip, "exec", "date", "-r", "/dev/shm", "+%s%N")) }
 			meanwhile := changedAt()
 			if at := strings.TrimSpace(meanwhile); at < span[0] || at > span[1] {
@@ -95,6 +96,7 @@ func TestBlockedKernelHoldsUpNoOthers(t *testing.T) {
 			expect(t, "the links of /dev/shm", run(t, on(t, chip, "exec", "stat", "-c", "%h", "/dev/shm")), "42\n")
 			run(t, on(t, chip, "fault", "restart", kernel, "9"))
 			awaitWhole(t, chip)
+			totals.ends(0)
 			if later := changedAt(); later != meanwhile {
 				t.Errorf("the time of /dev/shm went from %s to %s", meanwhile, later)
 			}

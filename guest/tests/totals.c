@@ -1,4 +1,4 @@
-/* The figures that /proc adds up over all kernels. A silent kernel counts with old figures, so these cases need a chip without faults. */
+/* The figures that /proc adds up over all kernels. Some cases time them, so they need a chip without faults. */
 #include "check.h"
 #include "text.h"
 

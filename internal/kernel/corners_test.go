@@ -143,12 +143,12 @@ func TestLoadIsAnAverage(t *testing.T) {
 	runSilent(t, chip)
 }
 
-// To learn the total memory asks nobody, and a kernel that is silent is waited for once.
-func TestSysinfoNeedsNoBystander(t *testing.T) {
+// To learn the total memory asks nobody. The other figures wait for a kernel that is silent, and those who wait can be killed.
+func TestTotalsWaitForASilentKernel(t *testing.T) {
 	t.Parallel()
 	s := stageJob(t, compile(t, "testdata/sysinfo.c"), 1<<30, message.Start{Args: []string{"/guest"}})
-	s.Held[nodetest.Link{From: 0, To: 3}] = true
-	for range 500 {
+	for step := range 1300 {
+		s.Held[nodetest.Link{From: 0, To: 3}] = step >= 50 && step < 1200
 		s.pass(10 * node.Millisecond)
 		s.Settle()
 	}

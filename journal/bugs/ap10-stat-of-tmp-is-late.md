@@ -8,7 +8,7 @@
 
 **Fix.** An answer does not count as a round trip if a later question has been answered already. The `stat` then took 6.6 to 6.8 s.
 
-**It is only half fixed.** In later runs one `stat` of three still took 8.7 or 9.3 s: see [bl5](bl5-stat-of-tmp-still-takes-nine-seconds.md). `test/open/ap10-stat-of-tmp-is-late` shows that.
+**That was only half of it.** In later runs one `stat` of three still took 8.7 or 9.3 s: see [bl5](bl5-stat-of-tmp-still-takes-nine-seconds.md).
 
 **Wrong guesses.** That late answers restart the count, that the gap between pings is added, and that the home would have to count its own pause, which would trade a late answer for a wrong one.
 

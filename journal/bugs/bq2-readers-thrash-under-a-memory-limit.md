@@ -1,4 +1,4 @@
-# bq2: under `--memory`, readers on several kernels all but stand still (open)
+# bq2: under `--memory`, readers on several kernels all but stand still
 
 **How it showed.** Three pinned forks that read their parent's 10 MiB under `--memory 16m` had not done a second's work after 30 s. 0b1bbdee took 5 s.
 
@@ -11,6 +11,8 @@ But with no drops, a copy that was written and then read elsewhere counted twice
 
 **Not chosen.** A kill after some drops in a row, since it would end jobs that lived at 0b1bbdee.
 
-**Test.** `test/open/bq2-readers-thrash-under-a-memory-limit`, which compares the messages with those under a higher limit.
+**Fix.** See [di3](di3-one-rule-for-a-jobs-memory.md).
+
+**Test.** `TestAPageCountsOnceAgainstALimit/readers`.
 
 **Related.** The finder also saw the same program killed with nothing pinned, in both versions, presumably since a fork that the balancer moves gets pages of its own.

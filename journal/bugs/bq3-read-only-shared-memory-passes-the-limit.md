@@ -1,4 +1,4 @@
-# bq3: read-only shared anonymous memory passes `--memory` (open)
+# bq3: read-only shared anonymous memory passes `--memory`
 
 **How it showed.** A job that filled tables in `MAP_SHARED | MAP_ANONYMOUS`, and made each read-only, held 300 MiB under `--memory 16m`.
 
@@ -10,6 +10,6 @@
 A table with a writer on one kernel and a read-only reader at its home still counted twice, and a job that used to live was killed: [bz2](bz2-read-only-consumer-counts-twice.md).
 Nor did it close the gap: [bz3](bz3-shared-memory-of-an-ended-maker-passes-the-limit.md) is the same one, for a table whose maker has ended.
 
-**Not tried.** To charge such memory once, at its home, to the job that made it.
+**Fix.** See [di3](di3-one-rule-for-a-jobs-memory.md).
 
-**Test.** `test/open/bq3-read-only-shared-memory-passes-the-limit`.
+**Test.** `TestNoMemoryEscapesALimit/read_only`.

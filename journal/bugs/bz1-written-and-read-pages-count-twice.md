@@ -6,8 +6,8 @@
 
 **Cause, by reading.** A write to a read copy sets `pageKept`, and the grant does not clear it. Once a reader had made the page a copy again, it counted both there and at home. Before that fix, the quota's drops had removed the copies before the write.
 
-**Fix.** The fix of [bq2](bq2-readers-thrash-under-a-memory-limit.md) is undone, and that bug is open again.
+**Fix.** The fix of [bq2](bq2-readers-thrash-under-a-memory-limit.md) was undone. [di3](di3-one-rule-for-a-jobs-memory.md) has the one that stayed.
 
 **Not tried.** To clear `pageKept` at the grant, or to have the count ignore it. No time was left to show that either is safe.
 
-**Test.** The finder's script passes again. The suite has no case for it, since the job lives only by when its copies are dropped. A new attempt at bq2 needs one.
+**Test.** `TestAPageCountsOnceAgainstALimit/turns`.

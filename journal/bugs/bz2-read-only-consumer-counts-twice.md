@@ -6,7 +6,7 @@
 
 **Cause, by reading.** That fix left out read copies only for a read-only mapping, away from the object's home. The reader was at the home, and the writer's mapping was writable, so both counted.
 
-**Fix.** The fix of [bq3](bq3-read-only-shared-memory-passes-the-limit.md) is undone, and that bug is open again.
+**Fix.** The fix of [bq3](bq3-read-only-shared-memory-passes-the-limit.md) was undone. [di3](di3-one-rule-for-a-jobs-memory.md) has the one that stayed.
 
 **Not chosen.** To leave out the copies whatever the protection. That would widen [bz3](bz3-shared-memory-of-an-ended-maker-passes-the-limit.md).
 

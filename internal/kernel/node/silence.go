@@ -1,9 +1,12 @@
 package node
 
-import "rookery/internal/codec"
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+)
 
 // A kernel that has lost its quorum is blocked, perhaps for days, and to the others it only seems slow. So they time their
-// pings. No promise rests on that: it only lets a total, a listing or the queue of jobs go on without that kernel.
+// pings. No promise rests on that: it only lets a listing or the queue of jobs go on without that kernel.
 //
 // Invariant: at most one ping is on its way to a kernel, however long that is blocked.
 
@@ -76,6 +79,16 @@ func (p *pinging) Serve(t *Task) (any, error) {
 type ping struct{ Uncounted }
 
 func (ping) Serve(*Task) (any, error) { return nil, nil }
+
+// AwaitSilent ends a step of a call that has waited for other kernels since some time, and has changed nothing. It returns ErrWait,
+// or has the call begin again after a signal. To do that at once would let a fast timer keep the call from ever ending.
+func (t *Task) AwaitSilent(since int64) error {
+	now := t.Node.Now()
+	if t.interrupted && now >= since+BriefPatience {
+		return abi.ERESTARTNOINTR
+	}
+	return t.WakeAt(now + BriefPatience - (now-since)%BriefPatience) // with an alarm, it does not pass for a sleep with no end
+}
 
 // A Lull times how long a task has had no answer to any of its questions. It is for those that may have been passed on, to who knows where.
 type Lull struct {

@@ -8,12 +8,9 @@ import (
 
 // What sysinfo and /proc tell of the whole chip.
 //
-// Invariant: a Poll has each kernel's figures as they were after it began, unless that kernel has been silent for pollPatience.
-// Then it has its last, since no job is to hang for a kernel that it has nothing else to do with.
+// Invariant: a Poll has each kernel's figures as they were after it began. So it waits for one that is silent, which may have taken any amount of memory.
 
 func init() { codec.Register(Statistics{}, askStatistics{}, (*question)(nil)) }
-
-const pollPatience = 3 * node.Second
 
 // Statistics are those of one kernel, or their sum.
 type Statistics struct {
@@ -85,20 +82,22 @@ type polls struct {
 
 type heard struct {
 	Statistics
-	serves  uint64 // the last Poll that began before they were asked for
-	asking  bool
-	askedAt int64
+	serves uint64 // the last Poll that began before they were asked for
+	asking bool
 }
 
 var pollsPart = node.NewPart(func(*node.Node) *polls { return new(polls) })
 
 // A Poll adds up the Statistics of all kernels. Its zero value is ready.
-type Poll struct{ number uint64 }
+type Poll struct {
+	number uint64
+	began  int64
+}
 
 // Begun reports whether Step has been called.
 func (p *Poll) Begun() bool { return p.number != 0 }
 
-// Step may return ErrWait.
+// Step may return ErrWait, or give way to a signal.
 func (p *Poll) Step(t *node.Task) (sum Statistics, _ error) {
 	n, s := t.Node, pollsPart.Of(t.Node)
 	if s.heard == nil {
@@ -106,24 +105,24 @@ func (p *Poll) Step(t *node.Task) (sum Statistics, _ error) {
 	}
 	if !p.Begun() {
 		s.begun++
-		p.number = s.begun
+		p.number, p.began = s.begun, n.Now()
 	}
 	s.heard[n.ID].serves = s.begun
-	var until int64
+	complete := true
 	for id := range s.heard {
 		h := &s.heard[id]
 		if h.serves >= p.number {
 			continue
 		}
 		if !h.asking {
-			h.asking, h.askedAt = true, n.Now()
+			h.asking = true
 			n.Spawn(&question{to: node.ID(id), serves: s.begun})
 		}
-		until = max(until, h.askedAt+pollPatience)
+		complete = false
 	}
-	if n.Now() < until {
+	if !complete {
 		_ = s.answered.Wait(t)
-		return sum, t.WakeAt(until)
+		return sum, t.AwaitSilent(p.began)
 	}
 	s.heard[n.ID].Statistics = fullStatistics(n)
 	for id := range s.heard {
@@ -135,7 +134,7 @@ func (p *Poll) Step(t *node.Task) (sum Statistics, _ error) {
 	return sum, nil
 }
 
-// A question outlives the Polls that give up on it.
+// A question outlives the Polls that are interrupted.
 type question struct {
 	to     node.ID
 	serves uint64

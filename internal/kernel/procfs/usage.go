@@ -41,7 +41,7 @@ func stateOf[T any](q *fs.Query) *T {
 	return q.State.(*T)
 }
 
-// fromUsage is a reader that asks every kernel. One that stays silent counts with its last figures.
+// fromUsage is a reader that asks every kernel.
 func fromUsage(f func(n *node.Node, total *proc.Statistics) string) reader {
 	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
 		total, err := stateOf[proc.Poll](q).Step(t)

@@ -59,17 +59,11 @@ func (p *Pin) reserve(t *proc.Thread) error {
 			p.searches = slices.DeleteFunc(p.searches, func(other *Search) bool { return other == search })
 		}
 	}
-	// To give way to every signal at once would let a fast timer keep the thread from ever moving.
-	givesWay := p.began + node.BriefPatience
-	switch interrupted := t.Task.Interrupted(); {
-	case len(p.searches) == 0:
+	if len(p.searches) == 0 {
 		return abi.EAGAIN
-	case interrupted && now >= givesWay:
-		return abi.ERESTARTNOINTR
-	case interrupted:
-		return t.Task.WakeAt(givesWay)
-	case len(p.unasked) > 0:
-		return t.Task.WakeAt(p.next)
 	}
-	return node.ErrWait
+	if len(p.unasked) > 0 {
+		_ = t.Task.WakeAt(p.next)
+	}
+	return t.Task.AwaitSilent(p.began)
 }

@@ -82,13 +82,21 @@ static void read_only_memfds(void) {
     DIES(CHILD(1, for (int i = 0; i < 9; i++) protect(map(sized(memfd_create("table", 0), MIB), MIB))), SIGKILL);
 }
 
+enum { TABLES = 10 };
+
+static void fill_one(char **tables, int one) {
+    for (int i = 0; i < TABLES; i++)
+        if (i != one) OK(munmap(tables[i], MIB));
+    on_cpu(3), protect(tables[one]);
+}
+
 /* Tables are made on one CPU and filled on another, by processes that end. Their keeper on a third never touches them. */
 static void kept_elsewhere(void) {
     OK(prctl(PR_SET_CHILD_SUBREAPER, 1));
     EXITS(CHILD(1, ({
-        char *tables[10];
+        char *tables[TABLES];
         for (int i = 0; i < COUNT(tables); i++) tables[i] = shared_memory(MIB);
-        CHILD(2, sleep_ms(100); for (int i = 0; i < COUNT(tables); i++) if (wait_status(CHILD(3, protect(tables[i])))) _exit(7));
+        CHILD(2, sleep_ms(100); for (int i = 0; i < COUNT(tables); i++) if (wait_status(CHILD(2, fill_one(tables, i)))) _exit(7));
     })), 0);
     int status;
     OK(wait(&status));

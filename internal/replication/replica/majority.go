@@ -206,8 +206,12 @@ func (m *majority) onAsk(a asker) {
 			wanted--
 		}
 	}
-	m.calledAt, m.widenAt = n.now, min(m.widenAt, n.now+n.stretch(m.witnesses.patience/5))
+	m.calledAt, m.widenAt = n.now, min(m.widenAt, n.now+min(n.stretch(m.witnesses.patience/5), n.leaseSlack(m.witnesses.patience)))
 }
+
+// leaseSlack is the longest that a question about the lease waits for one peer before others are asked too. The lease does not grow
+// with the lag, so neither may this, but for the part which more questions would make worse.
+func (n *Node) leaseSlack(patience int64) int64 { return patience + 4*n.lag.ofHost(n.now) }
 
 func (m *majority) step() {
 	if m.n.lag.overload(m.n.now) == 0 {

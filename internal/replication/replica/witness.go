@@ -17,6 +17,8 @@ type witnesses struct {
 	askAt   int64
 	// giveUpAt is when the next is tried, if this one has been asked and has not answered.
 	giveUpAt int64
+	// askedSince is when it began to be asked without an answer, or the next was last asked beside it.
+	askedSince int64
 	// retry counts the times that one higher up has been asked, and RetryAt is the next.
 	retry   int
 	retryAt int64
@@ -24,7 +26,7 @@ type witnesses struct {
 
 func (w *witnesses) init(n *Node) {
 	size := n.cfg.Layout.Kernels
-	w.n, w.giveUpAt, w.patience = n, never, 150*millisecond*int64(max(128, size))/128
+	w.n, w.giveUpAt, w.askedSince, w.patience = n, never, never, 150*millisecond*int64(max(128, size))/128
 	w.list()
 }
 
@@ -53,12 +55,16 @@ func (w *witnesses) ask() {
 	if n.now >= w.giveUpAt {
 		n.detours.doubt(w.at(w.place))
 		w.place, w.giveUpAt, w.retryAt = (w.place+1)%len(w.keepers), never, n.now+retryEvery
-		w.misses++
+		w.misses, w.askedSince = w.misses+1, never
 	}
 	wait := backoff(w.patience, 32*w.patience, max(0, w.misses-eager))
 	w.giveUpAt, n.again = min(w.giveUpAt, n.now+n.stretch(wait)), true
 	w.askAt = n.now + max(w.patience, min(wait, 4*w.patience), 2*n.lag.ofHost(n.now))
 	n.send(w.at(w.place), frameAsk, 0, &roll{echo: n.now})
+	if w.askedSince = min(w.askedSince, n.now); n.now-w.askedSince >= n.leaseSlack(w.patience) {
+		w.askedSince = n.now
+		n.send(w.at((w.place+1)%len(w.keepers)), frameAsk, 0, &roll{echo: n.now})
+	}
 	if w.place > 0 && n.now >= w.retryAt {
 		n.send(w.at(w.retry%w.place), frameAsk, 0, &roll{echo: n.now})
 		w.retry, w.retryAt = w.retry+1, n.now+n.stretch(retryEvery)
@@ -66,6 +72,7 @@ func (w *witnesses) ask() {
 }
 
 func (w *witnesses) answered(instance int) {
+	w.askedSince = never
 	for place := 0; place <= w.place; place++ {
 		if w.at(place) == instance {
 			w.place, w.misses, w.dead, w.giveUpAt = place, 0, 0, never
