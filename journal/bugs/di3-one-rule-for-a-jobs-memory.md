@@ -15,7 +15,7 @@ So were three forks of a heap that is on another kernel, and three small forks t
 
 Nothing is dropped for a limit any more. An object is divided among its mappers by the pages that each has touched, and the kills for a full pool or disk use the same division.
 
-**Growth must still be seen in time** ([r1](r1-a-job-passes-its-memory-limit.md)). The reports stay an upper bound that costs no time for each page. Two things grow unseen by them: a store to a page that a fork has shared,
+**Growth must still be seen in time** ([r1](r1-memory-limit-is-passed-in-silence.md)). The reports stay an upper bound that costs no time for each page. Two things grow unseen by them: a store to a page that a fork has shared,
 which now counts as growth; and shared memory that leaves one kernel's report while the job maps it elsewhere, which the ledger keeps until a count finds it gone.
 
 **Forks that move whole** get pages of their own. So under a limit, one that shares more than a sixty-fourth of it goes without its pages, which are then copies.
