@@ -145,18 +145,18 @@ func (b box) liesIn(dir string) bool {
 	return strings.HasPrefix(b.Dir, dir+"/") || strings.HasPrefix(cwd, dir+"/")
 }
 
+// raiseLoopback also adds a second address. With only 127.0.0.1, glibc takes the host for one without IPv4, and Slurm resolves nothing.
 func raiseLoopback() error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(socket)
-	request, err := unix.NewIfreq("lo")
-	if err != nil {
-		return err
-	}
-	request.SetUint16(unix.IFF_UP)
-	return unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request)
+	up, _ := unix.NewIfreq("lo") // only a long name fails
+	up.SetUint16(unix.IFF_UP)
+	second, _ := unix.NewIfreq("lo:1")
+	return errors.Join(unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, up),
+		second.SetInet4Addr([]byte{127, 255, 255, 1}), unix.IoctlIfreq(socket, unix.SIOCSIFADDR, second))
 }
 
 // endChildren kills this process's children, and the orphans that it then inherits, until it has none.
