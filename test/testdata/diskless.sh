@@ -8,7 +8,8 @@ cat <&3 >rookery && cat <&4 >heap && chmod +x rookery heap
 shift 2
 export TMPDIR=$work
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null' EXIT
-await() { until "$@" >/dev/null 2>&1; do ((SECONDS < 150)) || { tail ./*.log ./*.out >&2; exit 1; }; sleep 0.1; done; }
+tell() { tail ./*.log ./*.out; tail -n 6 ./?/processes/[0-9].log; timeout 20 ./rookery status --state a; }
+await() { until "$@" >/dev/null 2>&1; do ((SECONDS < 150)) || { tell >&2; exit 1; }; sleep 0.1; done; }
 family() { for pid; do echo $pid; family $(cat /proc/$pid/task/*/children); done; }
 held() { for pid in $(family $1); do cat /proc/$pid/smaps_rollup; done 2>/dev/null | awk '/^Pss_(Anon|Shmem)/ { kib += $2 } END { print int(kib / 1024) }'; }
 settled() { grep 'round 1' 2.out || ./rookery status --state a 2>&1 | grep 'no host that can stand in has room'; }
