@@ -164,7 +164,7 @@ func (r *runner) execute(j job, cores []int) outcome {
 		o.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 	}
 	if j.test != "" {
-		o.output, err = eventsOf(b.outputFile(), j.folder)
+		o.output, err = r.eventsOf(b.outputFile(), j.folder)
 	} else {
 		o.output, err = os.ReadFile(b.outputFile())
 	}
@@ -172,14 +172,16 @@ func (r *runner) execute(j job, cores []int) outcome {
 	return o
 }
 
+func (r *runner) test2json() string { return r.work + "/test2json" }
+
 // eventsOf turns the output of a test binary into that of `go test -json`.
-func eventsOf(outputFile, folder string) ([]byte, error) {
+func (r *runner) eventsOf(outputFile, folder string) ([]byte, error) {
 	output, err := os.Open(outputFile)
 	if err != nil {
 		return nil, err
 	}
 	defer output.Close()
-	cmd := exec.Command("go", "tool", "test2json", "-p", folder)
+	cmd := exec.Command(r.test2json(), "-p", folder)
 	cmd.Stdin, cmd.SysProcAttr = output, &syscall.SysProcAttr{Setpgid: true} // out of the reach of ^C
 	events, err := rig.Output(cmd)
 	return []byte(events), err

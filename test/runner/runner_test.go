@@ -164,9 +164,13 @@ func TestEachNeedIsATests(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	declared := map[string][]string{}
 	for name := range needs {
 		folder, test, _ := strings.Cut(name, " ")
-		if tests := declaredTests("../../" + folder); len(tests) == 0 || test != "*" && !slices.Contains(tests, test) {
+		if declared[folder] == nil {
+			declared[folder] = declaredTests("../../" + folder)
+		}
+		if tests := declared[folder]; len(tests) == 0 || test != "*" && !slices.Contains(tests, test) {
 			t.Errorf("needs.txt names %s, which is no test", name)
 		}
 	}

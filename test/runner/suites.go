@@ -81,7 +81,8 @@ func (r *runner) build(suites []suite) (tests []job, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var together, each []job
+	var together []job
+	each := []job{check("building test2json", "go", "build", "-o", r.test2json(), "cmd/test2json")}
 	for _, race := range []bool{false, true} {
 		var paths []string
 		for _, s := range suites {
