@@ -186,6 +186,19 @@ CHIP_CASE(revoke_reaches_a_descriptor_queued_in_a_socket) {
     CHECK_ERR(pass(sockets[0], first), EKEYREVOKED);
 }
 
+CHIP_CASE(a_loan_gains_nothing_by_way_of_o_path) {
+    char path[64];
+    int root = OK(open("file", O_RDWR | O_CREAT, 0600)), child = OK(cap_derive(root, CAP_READ | CAP_DERIVE));
+    snprintf(path, sizeof path, "/proc/self/fd/%d", child);
+    snprintf(path, sizeof path, "/proc/self/fd/%d", OK(open(path, O_PATH)));
+    CHECK_ERR(open(path, O_RDWR), EACCES);
+    CHECK_ERR(truncate(path, 1), EINVAL);
+    CHECK_ERR(linkat(AT_FDCWD, path, AT_FDCWD, "name", AT_SYMLINK_FOLLOW), EPERM);
+    int reopened = OK(open(path, O_RDONLY));
+    OK(cap_revoke(root));
+    CHECK_ERR(read(reopened, path, 1), EKEYREVOKED);
+}
+
 CHIP_CASE(reopening_through_proc_derives) {
     char path[64];
     int root = new_root(), child = OK(cap_derive(root, CAP_READ | CAP_DERIVE));

@@ -30,8 +30,11 @@ const (
 	WEXITED    = 4
 	WCONTINUED = 8
 	WNOWAIT    = 0x1000000
-	// WTHREADS are __WNOTHREAD, __WALL and __WCLONE.
-	WTHREADS = 0xe0000000
+	// Linux spells these three with two underscores before them.
+	WNOTHREAD = 0x20000000
+	WALL      = 0x40000000
+	WCLONE    = 0x80000000
+	WTHREADS  = WNOTHREAD | WALL | WCLONE
 )
 
 // Whom waitid waits for.

@@ -29,7 +29,7 @@ func (k *Kernel) serveQuickly(t *proc.Thread, why riscv.Trap) bool {
 		return false
 	}
 	t.Credit -= trapTicks
-	t.ChargeKernel(k.node, trapTicks+k.node.Ticks-began)
+	t.ChargeKernel(k.node, stepTicks+k.node.Ticks-began)
 	k.resume(t, false)
 	return true
 }

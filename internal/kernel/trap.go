@@ -15,8 +15,12 @@ import (
 func init() { codec.Register((*trap)(nil)) }
 
 // trapTicks is charged to a thread's slice for each trap, so that one that does little else still
-// gives others their turn. It is also the least system time of each of the trap's steps.
+// gives others their turn.
 const trapTicks = 200
+
+// These are system time, and no part of a slice. stepTicks is the least for each of a trap's steps, about what Linux takes for its
+// cheapest call. crossingTicks is added when a call goes on after a message from another kernel, since Linux would have been at work meanwhile.
+const stepTicks, crossingTicks = 600, 30_000
 
 // A trap is a thread's passage through the kernel, carried by the thread's task: first what it came
 // for, then whatever is due before its next instruction.
@@ -167,8 +171,12 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	if n := task.Node; table.Current != t && !n.Ringing {
 		n.Urgent = n.Urgent || sched.Of(n).Pressed(t)
 	}
+	charge := uint64(stepTicks)
+	if tr.calling && task.Crossed {
+		charge += crossingTicks
+	}
 	err := tr.step(t)
-	t.ChargeKernel(task.Node, trapTicks+task.Node.Ticks-began)
+	t.ChargeKernel(task.Node, charge+task.Node.Ticks-began)
 	t.ChargeStride(task.Node.Ticks - began)
 	switch {
 	case err != nil && t.Mem.Waiting():

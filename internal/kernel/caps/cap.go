@@ -39,14 +39,23 @@ type Cap struct {
 	Rights Rights
 	// Derived is false for a root, which nothing can revoke.
 	Derived bool
-	// PathOnly is O_PATH: it names a file, and does not open it.
+	// Reopened says that it was derived by opens of /proc/PID/fd/N alone, with no cap_derive between it and its root.
+	Reopened bool
+	// PathOnly is O_PATH: it names a file, and does not open it. If it was opened from another, it is Dormant with what that offered.
 	PathOnly bool
+	Dormant  Rights
 	// Named is set for a stream that has a name in the tree, and so may be watched: a FIFO.
 	Named bool
 	// Roams is set if its description may be kept away from its home: see lodge.go.
 	Roams  bool
 	Serial uint64
 }
+
+// Lent reports whether cap_derive has made it, or one of its ancestors. Nothing that would outlive a revoke may be made from it.
+func (c Cap) Lent() bool { return c.Derived && !c.Reopened }
+
+// Offers returns the rights that an open of its /proc/PID/fd/N can get.
+func (c Cap) Offers() Rights { return c.Rights | c.Dormant }
 
 // A Description is a capability at its home: an open file description.
 type Description struct {

@@ -209,6 +209,8 @@ type Readiness struct {
 	// Arrivals must change whenever data or a connection arrives, and Departures whenever room is made
 	// for writing. They are the edges of edge-triggered epoll.
 	Arrivals, Departures uint64
+	// Onsets order the events of an epoll.
+	Onsets Onsets
 }
 
 // Buffered is a File that is not Sized and answers FIONREAD.

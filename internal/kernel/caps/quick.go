@@ -49,7 +49,7 @@ func (tb *Table) QuickDerive(fd int, rights Rights, limit uint64) (int, bool) {
 	if free < 0 {
 		return 0, false
 	}
-	child := parent.derive(tb.node, rights, parent.Flags)
+	child := parent.derive(tb.node, Cap{Rights: rights}, parent.Flags)
 	child.references = 1
 	parent.NoteUse(tb.node, tb.node.ID, Polling)
 	if filled := (slot{cap: child.Cap, found: child}); b != nil {

@@ -20,7 +20,7 @@ func (r Derive) Apply(t *node.Task, parent *Description) (any, error) {
 	if !parent.Cap.Rights.Has(r.Rights | MayDerive) {
 		return nil, abi.EPERM
 	}
-	child := parent.derive(t.Node, r.Rights, parent.Flags)
+	child := parent.derive(t.Node, Cap{Rights: r.Rights}, parent.Flags)
 	if t.From != t.Node.ID {
 		child.farUser, child.madeAfar = t.From, true
 	}
@@ -35,16 +35,18 @@ func (*Revoke) Use() Use { return Polling }
 
 // Reopen is Derive for an open of /proc/PID/fd/N, which has flags of its own.
 type Reopen struct {
-	Rights Rights
-	Flags  uint32
+	Rights, Dormant Rights
+	Flags           uint32
 
 	call Call
 }
 
 // Apply implements Operation.
 func (r *Reopen) Apply(t *node.Task, parent *Description) (_ any, err error) {
-	if !parent.Cap.Rights.Has(r.Rights | MayDerive) {
+	if !parent.Cap.Offers().Has(r.Rights | r.Dormant | MayDerive) {
 		return nil, abi.EPERM
+	} else if r.Rights.Has(MayWrite) && parent.object.writers == 0 { // the File has been told that there will be no more
+		return nil, abi.EACCES
 	}
 	since := parent.Since
 	if file, ok := parent.File().(Sided); ok && r.Flags&abi.O_PATH == 0 {
@@ -56,14 +58,15 @@ func (r *Reopen) Apply(t *node.Task, parent *Description) (_ any, err error) {
 	if parent.revoked != nil { // while the call waited
 		return nil, abi.EKEYREVOKED
 	}
-	child := parent.derive(t.Node, r.Rights, r.Flags)
+	child := parent.derive(t.Node, Cap{Rights: r.Rights, Dormant: r.Dormant, Reopened: !parent.Cap.Lent()}, r.Flags)
 	child.Since = since
 	return child.Share(), nil
 }
 
 // derive returns a child, with no reference yet.
-func (d *Description) derive(n *node.Node, rights Rights, flags uint32) *Description {
-	child := newDescription(n, d.object, Cap{Rights: rights, Derived: true}, flags)
+func (d *Description) derive(n *node.Node, c Cap, flags uint32) *Description {
+	c.Derived = true
+	child := newDescription(n, d.object, c, flags)
 	child.Since = d.Since
 	d.object.family.adopt(d, child)
 	return child

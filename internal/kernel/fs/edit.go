@@ -201,7 +201,8 @@ func (e PunchHole) apply(t *node.Task, in *inode) (any, error) {
 		if !t.Node.CanRead(in.Content) {
 			return nil, abi.EIO
 		}
-		if err := in.pages(t.Node).Zero(t, uint64(e.Start), uint64(min(e.End, in.Size))); err != nil {
+		// A hole that covers the whole of the last page frees it, however little of it the file uses.
+		if err := in.pages(t.Node).Zero(t, uint64(e.Start), min(uint64(e.End), vm.RoundUp(uint64(in.Size)))); err != nil {
 			return nil, err
 		}
 	}

@@ -155,7 +155,7 @@ func (e *EditOpen) refusal(d *caps.Description) error {
 	_, resizable := d.File().(Resizable)
 	_, isInherited := d.File().(*inherited)
 	isRegular := inTree || resizable || isInherited
-	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && !d.Cap.Derived
+	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && (!d.Cap.Derived || d.Cap.Dormant.Has(caps.MayWrite))
 	switch e.Edit.(type) {
 	case Resize:
 		if !mayWrite || !isRegular {
@@ -229,6 +229,9 @@ type computed struct {
 	version uint64
 }
 
+// What it costs to make a text, and each of its bytes: far more than to copy one.
+const textTicks, textByteTicks = 10_000, 16
+
 func (f *computed) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
 
 // addressed returns nil for a text.
@@ -248,7 +251,7 @@ func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		t.Node.Charge(len(text))
+		t.Node.Ticks += textTicks + textByteTicks*uint64(len(text))
 		if f.forget(t.Node); !caps.Reserve(t.Node, len(text)) {
 			return nil, abi.ENOMEM
 		}

@@ -42,6 +42,7 @@ type inotify struct {
 	unread     int
 	overflowed bool // the queue has the event that says so
 	arrivals   uint64
+	onsets     caps.OnsetLog
 	readers    node.Queue
 }
 
@@ -145,6 +146,7 @@ func (in *inotify) put(n *node.Node, number int32, e event) {
 	}
 	in.unread += len(in.queue[len(in.queue)-1])
 	in.arrivals++
+	in.onsets.Note(n, abi.POLLIN)
 	in.readers.WakeAll()
 }
 
@@ -180,7 +182,7 @@ func (in *inotify) Unread() (int, error) { return in.unread, nil }
 
 func (in *inotify) Poll(t *node.Task) caps.Readiness {
 	_ = in.readers.Wait(t)
-	return caps.Readiness{Events: abi.POLLIN * uint32(count(in.unread > 0)), Arrivals: in.arrivals}
+	return caps.Readiness{Events: abi.POLLIN * uint32(count(in.unread > 0)), Arrivals: in.arrivals, Onsets: in.onsets.Tell()}
 }
 
 func (in *inotify) Close(t *node.Task, _ *caps.Call) error {

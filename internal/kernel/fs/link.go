@@ -91,7 +91,7 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 		}
 		switch {
 		case err != nil:
-		case p.found.Type == abi.S_IFDIR, p.via.Derived: // a name would outlive the capability's revocation
+		case p.found.Type == abi.S_IFDIR, p.via.Lent(): // a name would outlive the capability's revocation
 			err = abi.EPERM
 		default:
 			_, err = edit[any](t, &p.ask, p.found.Ref, addLinks{Count: 1})

@@ -238,7 +238,7 @@ func (m *MountCall) planBind(t *node.Task, on *station) (mountEdit, error) {
 	switch source := m.paths[theSource]; {
 	case err != nil:
 		return nil, err
-	case source.via.Derived: // a mount would outlive the capability's revocation
+	case source.via.Lent(): // a mount would outlive the capability's revocation
 		return nil, abi.EPERM
 	case source.found.Type == abi.S_IFLNK:
 		return nil, abi.EINVAL

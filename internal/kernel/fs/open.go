@@ -291,15 +291,17 @@ func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
 		return caps.Ticket{}, abi.EROFS
 	}
 	rights := caps.AccessRights(flags) | caps.MayDerive
-	if !p.via.Rights.Has(rights) {
+	if !p.via.Offers().Has(rights) {
 		return caps.Ticket{}, abi.EACCES
 	}
-	if flags&abi.O_PATH == 0 {
-		rights |= p.via.Rights & caps.MayMap
-	}
 	derive := caps.Reopen{Rights: rights, Flags: flags}
+	if flags&abi.O_PATH == 0 {
+		derive.Rights |= p.via.Offers() & caps.MayMap
+	} else if p.found.Type != foreign {
+		derive.Dormant = p.via.Offers()
+	}
 	if flags&abi.O_TRUNC != 0 && (p.found.Type == abi.S_IFREG || p.found.Type == foreign) {
-		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}}, derive})
+		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}, ByPath: p.via.PathOnly}, derive})
 	}
 	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &derive)
 }

@@ -36,6 +36,7 @@ type OpenProgram struct {
 
 	path    *Path
 	name    string
+	naming  node.Ask
 	program *Program
 	// reading asks for the capabilities of a file whose ctime was readAt.
 	reading node.Ask
@@ -58,7 +59,7 @@ func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd i
 	}
 	for o.program == nil {
 		if err := o.open(t); o.path.stale(err) {
-			o.name, o.reading = "", node.Ask{}
+			o.name, o.naming, o.reading = "", node.Ask{}, node.Ask{}
 		} else if err != nil {
 			return Program{}, err
 		}
@@ -91,20 +92,25 @@ func (o *OpenProgram) open(t *node.Task) error {
 	switch {
 	case p.found.Type == abi.S_IFLNK:
 		return abi.ELOOP
-	case p.found.Type != abi.S_IFREG, p.via.Derived && !p.via.Rights.Has(caps.MayRead|caps.MayMap), p.restricted(abi.MS_NOEXEC):
+	case p.found.Type != abi.S_IFREG, p.via.Derived && !p.via.Offers().Has(caps.MayRead|caps.MayMap), p.restricted(abi.MS_NOEXEC):
 		return abi.EACCES
 	}
 	if o.name == "" {
 		open := opened{Node: p.found, Dir: p.dir, Name: p.name, Path: p.whole}
+		if p.via != (caps.Cap{}) { // a file with no name is called what its descriptor calls it
+			described, err := caps.DoCap[opened](t, &o.naming, p.via, identify{})
+			if err != nil {
+				return err
+			}
+			open.Path = described.Path
+		}
 		p.progress().namer.Mounts = p.caller.Mounts
 		p.more.namer.useTable(t.Node, &p.caller.Context, p.foundMount(), false)
 		name, err := open.path(t, &p.more.namer)
 		if err == node.ErrWait {
 			return err
 		}
-		if o.name = name; name == "" {
-			o.name = "/memfd: (deleted)"
-		}
+		o.name = cmp.Or(name, open.Path)
 	}
 	a, granted, err := o.attributes(t)
 	if err != nil {
@@ -137,10 +143,10 @@ func (o *OpenProgram) open(t *node.Task) error {
 		source = file.keep(t.Node, source)
 	}
 	o.program = &Program{Source: source, Size: a.Size, File: p.found, At: Sighting{Location{opened.Dir, opened.Name}, opened.Since, opened.Mount}, Ownership: a.ownership(), Granted: granted}
-	if p.via.Derived {
+	if p.via.Lent() {
 		o.program.File, o.program.At = Node{}, Sighting{}
 	}
-	if p.via.Derived || p.restricted(abi.MS_NOSUID) {
+	if p.via.Lent() || p.restricted(abi.MS_NOSUID) {
 		o.program.Granted = cred.Granted{}
 		o.program.Ownership.Mode &^= abi.S_ISUID | abi.S_ISGID
 	}

@@ -16,7 +16,7 @@ import (
 // Extended attributes are kept with the inode, and are not granted. Attributes.Extended is, so that asking a file which has
 // none, as cp, tar and ls do of every file, takes no more messages than a stat.
 
-func init() { codec.Register(SetXattr{}, readXattrs{}, []Xattr(nil)) }
+func init() { codec.Register(SetXattr{}, readXattrs{}, protocolOf{}, []Xattr(nil)) }
 
 const (
 	// LargestXattr bounds a value, and a list of names.
@@ -158,6 +158,9 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 	if err := p.find(t, wantAttributes); err != nil {
 		return nil, err
 	}
+	if p.found.Type == foreign && (name == "" || name == protocolXattr) {
+		return caps.DoCap[[]Xattr](t, &p.ask, p.via, protocolOf{Value: name != ""})
+	}
 	supported := p.found.Type != foreign && !p.found.Volume.computed()
 	switch {
 	case name == "" && !supported:
@@ -181,6 +184,20 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 		err = abi.ENODATA
 	}
 	return list, err
+}
+
+const protocolXattr = "system.sockprotoname"
+
+// protocolOf is the Operation that gives a socket's one extended attribute. The other files that are not of the tree have none.
+type protocolOf struct{ Value bool }
+
+func (op protocolOf) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	if socket, is := d.File().(interface{ Protocol() string }); is {
+		return []Xattr{{protocolXattr, []byte(socket.Protocol() + "\x00")}}, nil
+	} else if op.Value {
+		return nil, abi.EOPNOTSUPP
+	}
+	return []Xattr(nil), nil
 }
 
 // readXattrs asks for one attribute, or with no Name for all the names.

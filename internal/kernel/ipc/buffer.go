@@ -84,6 +84,7 @@ func (b *Buffer) Clear(n *node.Node) { b.Take(n, b.Len()) }
 // Activity is where calls and polls wait for a file to change. They are woken in the order in which
 // they came, and those that find nothing queue up again in that order, so no waiter starves.
 type Activity struct {
+	Onsets               caps.OnsetLog
 	waiters              node.Queue
 	arrivals, departures uint64
 	held                 int  // see Hold
@@ -137,6 +138,9 @@ func (a *Activity) Departed() {
 // Wake is Departed for a pipe or a TCP connection, where room is an edge only if there had been none.
 func (a *Activity) Wake() { a.waiters.WakeAll() }
 
+// Full reports what NoteRoom was last told.
+func (a *Activity) Full() bool { return a.full }
+
 // NoteRoom finds those edges. It must follow each write, even one that must wait, and go before each Report.
 func (a *Activity) NoteRoom(some bool) {
 	if some && a.full {
@@ -165,7 +169,7 @@ func (a *Activity) Awaited() bool { return a.waiters.Waiting() }
 // Report does the rest of caps.Poller's work, given the events.
 func (a *Activity) Report(t *node.Task, events uint32) caps.Readiness {
 	_ = a.waiters.Wait(t)
-	return caps.Readiness{Events: events, Arrivals: a.arrivals, Departures: a.departures}
+	return caps.Readiness{Events: events, Arrivals: a.arrivals, Departures: a.departures, Onsets: a.Onsets.Tell()}
 }
 
 // If returns events if the condition holds, and otherwise none.

@@ -44,6 +44,7 @@ func (e *eventFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		taken = 1
 	}
 	e.count -= taken
+	e.Activity.Onsets.Note(t.Node, abi.POLLOUT)
 	e.Activity.Departed()
 	return binary.LittleEndian.AppendUint64(nil, taken), nil
 }
@@ -60,6 +61,7 @@ func (e *eventFD) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		return 0, e.Activity.Wait(t, c.Nonblocking())
 	}
 	e.count += added
+	e.Activity.Onsets.Note(t.Node, abi.POLLIN)
 	e.Activity.Arrived()
 	return countSize, nil
 }

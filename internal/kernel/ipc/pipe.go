@@ -196,7 +196,10 @@ func (e *pipeEnd) Skip(n *node.Node, count int) {
 	e.MadeRoom(n)
 }
 
-func (e *pipeEnd) MadeRoom(*node.Node) {
+func (e *pipeEnd) MadeRoom(n *node.Node) {
+	if e.pipe.activity.Full() {
+		e.pipe.activity.Onsets.Note(n, abi.POLLOUT)
+	}
 	e.pipe.reads++
 	e.pipe.activity.Wake()
 }
@@ -262,6 +265,7 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	p.data.Put(t.Node, data[:count])
 	p.written += int64(count)
 	p.activity.NoteRoom(p.writable())
+	p.activity.Onsets.Note(t.Node, abi.POLLIN)
 	p.activity.Arrived()
 	p.ahead.Wrote(t.Node, p.data.Len() == count)
 	return count, nil
@@ -351,6 +355,7 @@ func (e *pipeEnd) EndWriting(n *node.Node) {
 func (p *pipe) drop(n *node.Node, from *side) {
 	from.open--
 	if p.readers.open == 0 || p.writers.open == 0 {
+		p.activity.Onsets.Note(n, abi.POLLIN|abi.POLLOUT)
 		p.activity.Changed()
 	}
 	if p.readers.open == 0 && p.writers.open == 0 {

@@ -35,11 +35,12 @@ func NewTimerFD(n *node.Node, base node.Clock, flags uint32) caps.Ticket {
 	return NewRoamer(n, timer, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[timerfd]")
 }
 
-func (f *timerFD) catchUp(now int64) {
+func (f *timerFD) catchUp(n *node.Node, now int64) {
 	if now < f.due {
 		return
 	}
 	if f.expiries == 0 {
+		f.Activity.Onsets.NoteAt(n.Now()-(now-f.due), abi.POLLIN)
 		f.Activity.Arrived()
 	}
 	if f.interval == 0 {
@@ -57,7 +58,7 @@ func (f *timerFD) ready(n *node.Node) bool {
 		f.canceled, f.jumps = true, n.DateJumps()
 		f.Activity.Arrived()
 	}
-	f.catchUp(n.Read(f.by))
+	f.catchUp(n, n.Read(f.by))
 	return f.expiries > 0 || f.canceled
 }
 
@@ -112,7 +113,7 @@ func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EINVAL
 	}
 	now := t.Node.Read(f.by)
-	f.catchUp(now)
+	f.catchUp(t.Node, now)
 	old := Timer{Interval: f.interval}
 	if f.due != machine.Never {
 		old.Value = f.due - now

@@ -8,3 +8,9 @@ func (n *Node) ChangeTime() int64 {
 	}
 	return n.Date()
 }
+
+// Moment returns a time that is later than that of every Moment which this kernel has given, or has heard of.
+func (n *Node) Moment() int64 {
+	n.clock.time++
+	return n.clock.time
+}

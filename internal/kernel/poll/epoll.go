@@ -53,6 +53,8 @@ type item struct {
 	// changed is when the interest last changed, which voids what earlier waits find. delivered is
 	// when it last had its turn.
 	changed, delivered uint64
+	// These are moments. The item is in Linux's queue of ready files since queued, or 0, and joins it no sooner than armed.
+	armed, queued int64
 }
 
 // Event is struct epoll_event.
@@ -126,6 +128,7 @@ func (c *Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, nil
 	}
 	it.event = c.Event
+	it.armed = t.Node.Moment()
 	e.arm(it)
 	return nil, nil
 }
@@ -300,12 +303,14 @@ func (u Uncollect) Apply(_ *node.Task, d *caps.Description) (any, error) {
 func (c *collect) step(t *node.Task, e *Epoll) (_ []Event, err error) {
 	for err == nil {
 		var found []Found
-		switch found, err = c.watch.step(t, e, &c.wait); {
-		case err != nil:
+		if found, err = c.watch.step(t, e, &c.wait); err != nil {
+			break
+		}
+		switch c.enqueue(found); {
 		case len(found) > 0 && c.most == 0:
 			err = abi.EFAULT
 		case len(found) > 0:
-			return c.deliver(e, found), nil
+			return c.deliver(t.Node, e, found), nil
 		case t.Node.Now() >= c.wait.Deadline:
 			return nil, nil
 		case t.Interrupted():
@@ -315,23 +320,45 @@ func (c *collect) step(t *node.Task, e *Epoll) (_ []Event, err error) {
 	return nil, err
 }
 
-// deliver takes those first that have waited longest, so that a short buffer starves none.
-func (c *collect) deliver(e *Epoll, found []Found) []Event {
+// enqueue gives each item that is ready its place in the queue, and takes the others out. found is in the order of the keys.
+func (c *collect) enqueue(found []Found) {
+	for key, it := range c.watch.items {
+		if len(found) == 0 || found[0].Key != key {
+			it.queued = 0
+			continue
+		}
+		it.queued = cmp.Or(it.queued, max(it.armed, it.onset(found[0].Readiness)))
+		found = found[1:]
+	}
+}
+
+// onset is when the first of the wanted events came that are news to the item.
+func (it *item) onset(r caps.Readiness) int64 {
+	hit, at := r.Events&it.wanted(), r.Onsets
+	if hit&^writable == 0 || hit&writable != 0 && at.Writable > it.armed && (at.Readable < it.armed || at.Writable < at.Readable) {
+		return at.Writable
+	}
+	return at.Readable
+}
+
+// deliver takes events in the order in which they came. An item that is not an edge goes to the back of the queue, so a short buffer starves none.
+func (c *collect) deliver(n *node.Node, e *Epoll, found []Found) []Event {
 	items := c.watch.items
 	slices.SortStableFunc(found, func(a, b Found) int {
-		return cmp.Compare(items[a.Key].delivered, items[b.Key].delivered)
+		return cmp.Compare(items[a.Key].queued, items[b.Key].queued)
 	})
 	events := make([]Event, min(len(found), c.most))
 	for i := range events {
 		f, it := found[i], items[found[i].Key]
 		e.clock++
-		it.delivered = e.clock
+		it.delivered, it.armed = e.clock, n.Moment()
+		it.queued = it.armed
 		if f.Err != nil { // revoked: it is reported until it is removed, or once if it is an edge
 			f.Readiness.Events = abi.POLLERR | abi.POLLHUP
 			it.spent = it.event.Events&abi.EPOLLET != 0
 		}
 		if it.event.Events&(abi.EPOLLET|abi.EPOLLONESHOT) != 0 {
-			it.seen, it.peeked, it.changed = f.Readiness, f.Readiness, e.clock
+			it.seen, it.peeked, it.changed, it.queued = f.Readiness, f.Readiness, e.clock, 0
 			it.spent = it.spent || it.event.Events&abi.EPOLLONESHOT != 0
 		}
 		events[i] = Event{Events: f.Readiness.Events & it.wanted(), Data: it.event.Data}

@@ -69,11 +69,9 @@ func (r *adopt) Serve(t *node.Task) (any, error) {
 func (r *adopt) begin(t *node.Task, p *Process) {
 	r.parent = p
 	p.anchors++
-	if p.children == nil {
-		p.children = map[PID]*child{}
-	}
 	for _, o := range r.Children {
-		o.Parent, p.children[o.PID] = p.PID, new(child)
+		o.Parent = p.PID
+		p.addChild(o.PID, &child{clone: o.Clone})
 		r.telling.Ask(t, t.Node.ID, o)
 	}
 }
@@ -122,6 +120,7 @@ func (r orphan) adoptZombie(k *Table) (any, error) {
 // becomeSibling is the end of a clone with CLONE_PARENT. No walk of the group need reach the new parent, so the group lists the child.
 type becomeSibling struct {
 	group   PID
+	clone   bool
 	listing node.Ask
 	handOver
 }
@@ -131,7 +130,9 @@ func (s *becomeSibling) step(t *node.Task, p *Process, pid PID) error {
 	if s.listing.Do(t, p.table.maker(group), &enrol{Group: group, Add: []PID{pid}}) == node.ErrWait {
 		return node.ErrWait
 	}
-	err := s.handOver.step(t, p, true, func() []orphan { return []orphan{{PID: pid, Parent: Init, Group: group, Listed: true, Sibling: true}} })
+	err := s.handOver.step(t, p, true, func() []orphan {
+		return []orphan{{PID: pid, Parent: Init, Group: group, Listed: true, Sibling: true, Clone: s.clone}}
+	})
 	if err == nil {
 		p.dropChild(pid)
 		p.childChanged.WakeAll()

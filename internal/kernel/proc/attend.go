@@ -98,6 +98,11 @@ func (t *Thread) restartCall() {
 	t.interrupted = 0
 }
 
+func (t *Thread) failCall() {
+	errno := uint64(abi.EINTR)
+	t.Registers.X[abi.RegA0], t.interrupted, t.deadline = -errno, 0, 0
+}
+
 // isFault tells a signal that an instruction caused from one that was sent.
 func isFault(info abi.SigInfo) bool { return synchronous.Has(info.Signal) && info.Code > 0 }
 

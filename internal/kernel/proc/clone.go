@@ -297,13 +297,12 @@ func (c *Clone) process(t *Thread) error {
 	}
 	p.groupState.OOMAdjust, p.groupState.LeastOOMAdjust, p.forked = parent.groupState.OOMAdjust, parent.groupState.LeastOOMAdjust, true
 	p.setQuota(parent.quota)
-	if parent.children == nil {
-		parent.children = map[PID]*child{}
-	}
-	parent.children[p.PID], parent.lastFork = &child{group: attributes.Group}, p.started
+	parent.lastFork = p.started
 	if c.Flags&abi.CLONE_PARENT != 0 {
-		c.sibling, p.exitSignal = &becomeSibling{group: attributes.Group}, cmp.Or(parent.exitSignal, abi.SIGCHLD)
+		p.exitSignal = parent.exitSignal
+		c.sibling = &becomeSibling{group: attributes.Group, clone: p.exitSignal != abi.SIGCHLD}
 	}
+	parent.addChild(p.PID, &child{group: attributes.Group, thread: t.TID, clone: p.exitSignal != abi.SIGCHLD})
 	if c.Flags&abi.CLONE_VFORK != 0 {
 		c.vfork = &vforkWait{parent: t.Task}
 		p.vfork = c.vfork
@@ -325,7 +324,7 @@ func (c *Clone) process(t *Thread) error {
 
 func (k *Table) newProcess(pid PID, job node.Name, attributes *Attributes) *Process {
 	p := &Process{PID: pid, Home: k.node.ID, Job: job, Account: k.account(job), table: k, attributes: attributes}
-	p.tids, p.started = []PID{pid}, k.node.Now()
+	p.tids, p.started, p.exitSignal = []PID{pid}, k.node.Now(), abi.SIGCHLD
 	k.processes[pid] = p
 	k.holdCommand(attributes.Command)
 	return p

@@ -28,6 +28,7 @@ type Exec struct {
 	alone    bool // the other threads have been told to end
 	members  node.Round
 	closed   bool
+	parent   node.Ask
 
 	committed bool
 	traced    *tracedExec
@@ -97,6 +98,11 @@ func (e *Exec) step(t *Thread) (err error) {
 			return err
 		}
 		e.closed = true
+	}
+	if p.exitSignal != abi.SIGCHLD || e.parent.Begun() {
+		if err := e.parent.Do(t.Task, t.Task.Node.ID, childExeced{p.attributes.Parent, p.PID}); err == node.ErrWait {
+			return err
+		}
 	}
 	if err := p.edit(t.Task, e.describe); err != nil {
 		return err

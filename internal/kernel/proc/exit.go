@@ -275,6 +275,7 @@ type orphan struct {
 	PID, Parent, Group PID
 	Listed             bool // the old parent has just listed it, and could not know whether it had left already
 	Sibling            bool // the old parent has not ended: see becomeSibling
+	Clone              bool // it is a sibling whose signal on exit is not SIGCHLD
 }
 
 func (r orphan) Serve(t *node.Task) (any, error) {

@@ -62,8 +62,7 @@ func (t *Thread) enterHandler(info abi.SigInfo, action abi.SigAction) {
 	if t.interrupted == abi.ERESTARTNOINTR || t.interrupted == abi.ERESTARTSYS && action.Flags&abi.SA_RESTART != 0 {
 		t.restartCall()
 	} else if t.interrupted != 0 {
-		errno := uint64(abi.EINTR)
-		r.X[abi.RegA0], t.interrupted = -errno, 0
+		t.failCall()
 	}
 	t.deadline = 0
 

@@ -23,7 +23,8 @@ func (l *lifetimes) note(program fs.Ref, cost Cost) {
 	if i := slices.Index(l.brief, program); i >= 0 {
 		l.brief = slices.Delete(l.brief, i, i+1)
 	}
-	if cost.User+cost.System <= BriefTicks {
+	const bytesPerTick = 16 // system time will not do: it has the messages that a move would save
+	if cost.User+(cost.Reads.Bytes+cost.Writes.Bytes)/bytesPerTick <= BriefTicks {
 		l.brief = append(l.brief[max(0, len(l.brief)+1-mostBrief):], program)
 	}
 }

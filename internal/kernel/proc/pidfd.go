@@ -46,6 +46,7 @@ func (r openPID) Serve(t *node.Task) (any, error) {
 func (k *Table) tellWatchers(pid PID, reaped bool) {
 	if f := k.watched[pid]; f != nil {
 		f.ended, f.reaped = true, reaped
+		f.activity.Onsets.Note(k.node, abi.POLLIN)
 		f.activity.Changed()
 	}
 	if reaped {

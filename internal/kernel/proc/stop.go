@@ -61,8 +61,22 @@ func (t *Thread) parked() bool {
 
 // park holds a thread that is between calls, for a stop or for a debugger.
 func (t *Thread) park() error {
+	if t.Process.groupState.Stopped {
+		t.endCallAtStop()
+	}
 	t.tellParked()
 	return t.Process.changed.Wait(t.Task)
+}
+
+// endedByStops are the calls that Linux never starts again. Here they do start again after an interruption that Linux would not have made, such as a move.
+var endedByStops = []string{"epoll_pwait", "epoll_pwait2", "rt_sigtimedwait", "semop", "semtimedop"}
+
+// endCallAtStop has such a call fail with EINTR, if the thread's stop has interrupted it.
+func (t *Thread) endCallAtStop() {
+	number := t.Registers.X[abi.RegA7]
+	if t.interrupted == abi.ERESTARTNOHAND && number < uint64(len(abi.SyscallNames)) && slices.Contains(endedByStops, abi.SyscallNames[number]) {
+		t.failCall()
+	}
 }
 
 func (t *Thread) tellParked() {

@@ -81,6 +81,7 @@ func (t *Thread) stopsForSignal(info abi.SigInfo) bool {
 	if !stoppers.Has(info.Signal) { // the tracer may make it one
 		t.continues = t.Process.groupState.Continues
 	}
+	t.endCallAtStop()
 	t.traceStop = &traceStop{status: abi.StatusStopped(info.Signal), info: info, delivers: true}
 	return true
 }
@@ -93,6 +94,7 @@ func (t *Thread) owesNotice() bool {
 
 func (t *Thread) stopForNotice() {
 	trace, m, signal := t.Trace, &t.Process.groupState, abi.SIGTRAP
+	t.endCallAtStop()
 	if trace.continues = m.Continues; m.Stopped {
 		trace.shownUntil, signal = m.Continues+1, m.StopSignal
 		t.tellParked()

@@ -107,12 +107,12 @@ func (r traceNews) Serve(t *node.Task) (any, error) {
 	return sighting{r.Tracer, t.Node.ID}, nil
 }
 
-// wantsTracee is matches for a tracee. One that is no child counts as being in the tracer's group.
+// wantsTracee is matches for a tracee, whose signal on exit does not matter. One that is no child counts as being in the tracer's group.
 func (w *Wait) wantsTracee(p *Process, tid PID) bool {
 	if c := p.children[tid]; c != nil {
-		return w.matches(tid, c)
+		return w.names(tid, c)
 	}
-	return w.matches(tid, &child{group: p.attributes.Group})
+	return w.names(tid, &child{group: p.attributes.Group})
 }
 
 // takeTraced finds a tracee's report that is wanted. As in Linux, a stop is wanted whatever the options.

@@ -11,12 +11,14 @@ import (
 )
 
 func init() {
-	codec.Register(report{}, (*reap)(nil), (*Wait)(nil), Waited{}, regroupChild{}, findEnded{})
+	codec.Register(report{}, (*reap)(nil), (*Wait)(nil), Waited{}, regroupChild{}, childExeced{}, findEnded{})
 }
 
 // child is a parent's record of a child, so that wait needs to ask nobody.
 type child struct {
 	group    PID
+	thread   PID  // that made it, or 0
+	clone    bool // its signal on exit is not SIGCHLD
 	uid      uint32
 	ended    bool
 	reported bool           // ever
@@ -68,6 +70,9 @@ func (r report) Serve(t *node.Task) (any, error) {
 		return nil, nil // news of a stop that took a longer way, or that the parent has as the tracer
 	}
 	c.ended, c.status, c.cost, c.uid, c.peak = ended, r.Status, r.Cost, r.UID, r.Peak
+	if ended {
+		c.clone = r.Signal != abi.SIGCHLD
+	}
 	if ended && r.Execed {
 		k.lifetimes.note(r.Program, r.Cost)
 	}
@@ -78,7 +83,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 		p.reports, c.reported = append(p.reports, r.Child), true
 	}
 	action := p.attributes.Action(abi.SIGCHLD)
-	if ended && (action.Handler == abi.SIG_IGN || action.Flags&abi.SA_NOCLDWAIT != 0) {
+	if ended && !c.clone && (action.Handler == abi.SIG_IGN || action.Flags&abi.SA_NOCLDWAIT != 0) {
 		p.dropChild(r.Child)
 		k.node.Post(k.maker(r.Child), &reap{PID: r.Child, By: r.Parent})
 	}
@@ -96,6 +101,13 @@ func (r report) Serve(t *node.Task) (any, error) {
 func (a *Attributes) getsSIGCHLD(ended bool) bool {
 	action := a.Action(abi.SIGCHLD)
 	return action.Handler != abi.SIG_IGN && (ended || action.Flags&abi.SA_NOCLDSTOP == 0)
+}
+
+func (p *Process) addChild(pid PID, c *child) {
+	if p.children == nil {
+		p.children = map[PID]*child{}
+	}
+	p.children[pid], p.hadClones = c, p.hadClones || c.clone
 }
 
 func (p *Process) dropChild(pid PID) {
@@ -146,9 +158,21 @@ func (r regroupChild) Serve(t *node.Task) (any, error) {
 	return nil, err
 }
 
+// childExeced makes an ordinary child of a clone child, as exec does.
+type childExeced struct{ Parent, Child PID }
+
+func (r childExeced) Serve(t *node.Task) (any, error) {
+	p, err := Of(t.Node).find(t, r.Parent)
+	if err == nil && p.children[r.Child] != nil {
+		p.children[r.Child].clone = false
+		p.childChanged.WakeAll()
+	}
+	return nil, err
+}
+
 // Wait is wait4 and waitid, served at the parent's home. It answers with a Waited.
 type Wait struct {
-	Parent PID
+	Parent, Thread PID
 	// Child and Group narrow the choice, if they are not 0.
 	Child, Group PID
 	Options      uint32
@@ -239,7 +263,7 @@ func (w *Wait) living(p *Process) []PID {
 	}
 	return slices.DeleteFunc(all, func(pid PID) bool {
 		c := p.children[pid]
-		return c == nil || c.ended || !w.matches(pid, c)
+		return c == nil || c.ended || !w.matches(p, pid, c)
 	})
 }
 
@@ -258,8 +282,21 @@ func (r findEnded) Serve(t *node.Task) (any, error) {
 	return PID(0), nil
 }
 
-func (w *Wait) matches(pid PID, c *child) bool {
+func (w *Wait) names(pid PID, c *child) bool {
 	return (w.Child == 0 || w.Child == pid) && (w.Group == 0 || w.Group == c.group)
+}
+
+func (w *Wait) matches(p *Process, pid PID, c *child) bool {
+	ofTheSort := w.Options&abi.WALL != 0 || c.clone == (w.Options&abi.WCLONE != 0)
+	return ofTheSort && w.names(pid, c) && (w.Options&abi.WNOTHREAD == 0 || p.threadOf(c) == w.Thread)
+}
+
+// threadOf returns the thread whose child it is: the one that made it, while that lives, and otherwise the oldest.
+func (p *Process) threadOf(c *child) PID {
+	if slices.Contains(p.tids, c.thread) {
+		return c.thread
+	}
+	return p.tids[0]
 }
 
 // take finds a report that is wanted, and says whether it was the child's last.
@@ -274,7 +311,7 @@ func (w *Wait) take(p *Process) (reaped bool) {
 		} else if c.status == abi.StatusContinued {
 			option = abi.WCONTINUED
 		}
-		if w.Options&option == 0 || !w.matches(pid, c) {
+		if w.Options&option == 0 || !w.matches(p, pid, c) {
 			continue
 		}
 		w.found = Waited{PID: pid, Status: c.status, Cost: c.cost, UID: c.uid, Peak: c.peak}
@@ -297,12 +334,12 @@ func (w *Wait) anyChild(p *Process) bool {
 	case slices.ContainsFunc(p.traceeIDs(), func(tid PID) bool { return w.wantsTracee(p, tid) }):
 		return true
 	case w.Child != 0:
-		return p.children[w.Child] != nil
-	case w.Group == 0:
+		return p.children[w.Child] != nil && w.matches(p, w.Child, p.children[w.Child])
+	case w.Group == 0 && w.Options&abi.WTHREADS == 0 && !p.hadClones:
 		return len(p.children) > 0
 	}
 	return slices.ContainsFunc(slices.Sorted(maps.Keys(p.children)), func(pid PID) bool {
-		return w.matches(pid, p.children[pid])
+		return w.matches(p, pid, p.children[pid])
 	})
 }
 

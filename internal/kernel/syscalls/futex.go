@@ -21,6 +21,9 @@ func init() {
 func sysFutex(c *Call) (uint64, error) {
 	bits := uint32(abi.FUTEX_BITSET_MATCH_ANY)
 	op := c.Int(1) &^ (abi.FUTEX_PRIVATE_FLAG | abi.FUTEX_CLOCK_REALTIME)
+	if c.Int(1)&abi.FUTEX_CLOCK_REALTIME != 0 && op != abi.FUTEX_WAIT_BITSET && op != abi.FUTEX_LOCK_PI2 {
+		return 0, abi.ENOSYS
+	}
 	if op == abi.FUTEX_WAIT_BITSET || op == abi.FUTEX_WAKE_BITSET {
 		if bits = uint32(c.Args[5]); bits == 0 {
 			return 0, abi.EINVAL

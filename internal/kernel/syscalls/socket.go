@@ -183,6 +183,9 @@ func sysListen(c *Call) (uint64, error) {
 
 func sysConnect(c *Call) (uint64, error) {
 	a := addressingState(c)
+	if err := c.requireOpen(c.Int(0)); err != nil {
+		return 0, err
+	}
 	if err := a.resolve(c, c.Args[1], c.Int(2)); err != nil {
 		return 0, err
 	}

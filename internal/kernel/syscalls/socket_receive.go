@@ -179,7 +179,9 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 	if got.Urgent {
 		r.flags |= abi.MSG_OOB
 	}
-	if flags&abi.MSG_TRUNC != 0 && !d.failed() {
+	if got.Bounced {
+		r.flags |= abi.MSG_ERRQUEUE
+	} else if flags&abi.MSG_TRUNC != 0 && !d.failed() {
 		count = got.Length
 	}
 	r.finished = !wantsAll(flags) || !got.Stream || count == 0 || len(r.left) == 0 || len(got.Rights) > 0 || d.failed()

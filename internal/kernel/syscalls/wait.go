@@ -26,7 +26,7 @@ func wait(c *Call, child, group proc.PID, options uint32, usage uint64) (proc.Wa
 		group = a.Group
 	}
 	p := c.Thread.Process
-	found, err := node.Do[proc.Waited](c.Task, &c.Ask, p.Home, &proc.Wait{Parent: p.PID, Child: child, Group: group, Options: options})
+	found, err := node.Do[proc.Waited](c.Task, &c.Ask, p.Home, &proc.Wait{Parent: p.PID, Thread: c.Thread.TID, Child: child, Group: group, Options: options})
 	if found.PID != 0 && err == nil && usage != 0 {
 		c.Store(usage, rusage(proc.Usage{Own: found.Cost.Times(c.Node), Peak: found.Peak}))
 	}

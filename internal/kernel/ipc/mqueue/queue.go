@@ -170,6 +170,7 @@ func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	t.Node.Charge(len(op.Text))
 	q.messages = slices.Insert(q.messages, at, op.Message)
+	q.activity.Onsets.Note(t.Node, abi.POLLIN)
 	q.activity.Arrived()
 	if len(q.messages) == 1 && q.receivers == 0 {
 		q.notify(t, &op.notice, op.Sender)
@@ -207,6 +208,7 @@ func (op *Receive) Apply(t *node.Task, d *caps.Description) (any, error) {
 	m := q.messages[0]
 	q.messages[0], q.messages = Message{}, q.messages[1:]
 	ipc.Release(t.Node, len(m.Text)+overhead)
+	q.activity.Onsets.Note(t.Node, abi.POLLOUT)
 	q.activity.Departed()
 	return m, nil
 }

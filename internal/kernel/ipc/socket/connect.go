@@ -177,6 +177,7 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, node.ErrWait
 	}
 	s.connecting = false
+	s.activity.Onsets.Note(t.Node, abi.POLLOUT)
 	s.activity.Changed()
 	switch {
 	case s.unix():
@@ -255,7 +256,7 @@ func (op *Connect) begin(t *node.Task, s *socket) (err error) {
 
 // aim connects a datagram socket. UDP names an address, and a unix socket the very socket there.
 func (op *Connect) aim(t *node.Task, s *socket) error {
-	if err := op.binder.ensure(t, s); err != nil {
+	if err := op.binder.introduce(t, s); err != nil {
 		return err
 	}
 	if s.unix() {
@@ -272,7 +273,7 @@ func (op *Connect) aim(t *node.Task, s *socket) error {
 // call makes a connection. The server's end is whole before the listener hears of it, since it may be
 // accepted and used before the listener's answer gets here.
 func (op *Connect) call(t *node.Task, s *socket, nonblocking bool) error {
-	if err := op.binder.ensure(t, s); err != nil {
+	if err := op.binder.introduce(t, s); err != nil {
 		return err
 	}
 	if rule := s.routeTo(op.To); rule >= 0 {
@@ -336,6 +337,7 @@ func (k *knock) Serve(t *node.Task) (any, error) {
 		return nil, k.patience.wait(t, s)
 	}
 	s.arrivals = append(s.arrivals, k.arrival)
+	s.activity.Onsets.Note(t.Node, abi.POLLIN)
 	s.activity.Arrived()
 	return nil, nil
 }

@@ -10,16 +10,22 @@ type ipVersion struct {
 	hops, wantHops, hopsMessage Option
 	class, wantClass            Option // class is its control message too
 	classSize                   int
+	wantErrors                  Option // and its control message
+	// unreachable is the origin, type and code of ICMP's complaint of a closed port, and quoted how much of the datagram that has.
+	unreachable [4]byte
+	quoted      int
 }
 
 var (
 	ipv4 = ipVersion{
 		Option{abi.IPPROTO_IP, abi.IP_TTL}, Option{abi.IPPROTO_IP, abi.IP_RECVTTL}, Option{abi.IPPROTO_IP, abi.IP_TTL},
 		Option{abi.IPPROTO_IP, abi.IP_TOS}, Option{abi.IPPROTO_IP, abi.IP_RECVTOS}, 1,
+		Option{abi.IPPROTO_IP, abi.IP_RECVERR}, [4]byte{2, 3, 3}, 520,
 	}
 	ipv6 = ipVersion{
 		Option{abi.IPPROTO_IPV6, abi.IPV6_UNICAST_HOPS}, Option{abi.IPPROTO_IPV6, abi.IPV6_RECVHOPLIMIT}, Option{abi.IPPROTO_IPV6, abi.IPV6_HOPLIMIT},
 		Option{abi.IPPROTO_IPV6, abi.IPV6_TCLASS}, Option{abi.IPPROTO_IPV6, abi.IPV6_RECVTCLASS}, 4,
+		Option{abi.IPPROTO_IPV6, abi.IPV6_RECVERR}, [4]byte{3, 1, 4}, 1184,
 	}
 )
 

@@ -125,6 +125,7 @@ func (s *socket) enqueue(n *node.Node, m message, data []byte) {
 		in.messages = append(in.messages, m)
 	}
 	s.async.noteData()
+	s.activity.Onsets.Note(n, abi.POLLIN)
 	s.activity.Arrived()
 }
 

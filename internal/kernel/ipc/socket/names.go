@@ -271,7 +271,7 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 		a.Path = fmt.Sprintf("\x00%05x", s.stat.Ino)
 	}
 	c := &bindKey{key: s.keyOf(a), anyPort: !s.unix() && a.port == 0, binding: binding{
-		socket: s.name, kind: s.kind, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting,
+		socket: s.name, kind: s.kind, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting && !s.unix(),
 		reuseAddress: s.options.on(reuseAddress), reusePort: s.options.on(reusePort), owner: s.stat.UID,
 	}}
 	home := t.Node.ID
@@ -292,6 +292,14 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 // ensure gives a TCP or UDP socket a port, if it has none.
 func (b *binder) ensure(t *node.Task, s *socket) error {
 	if s.unix() {
+		return nil
+	}
+	return b.bind(t, s, s.own, true)
+}
+
+// introduce is ensure for a socket that is about to reach another. A unix socket with SO_PASSCRED is given an abstract name.
+func (b *binder) introduce(t *node.Task, s *socket) error {
+	if s.unix() && !s.options.on(passCredentials) && !b.ask.Begun() {
 		return nil
 	}
 	return b.bind(t, s, s.own, true)

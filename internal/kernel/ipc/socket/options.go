@@ -52,14 +52,12 @@ var defaults = map[Option][]byte{
 	linger: make([]byte, 8), sendTimeout: make([]byte, 16), receiveTimeout: make([]byte, 16),
 	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize), tcpCork: word(0), noDelay: word(0), peekOffset: word(-1),
 	ipv4.wantHops: word(0), ipv4.wantClass: word(0), ipv6.wantHops: word(0), ipv6.wantClass: word(0),
-	ipv4.hops: word(64), ipv4.class: word(0), ipv6.hops: word(64), ipv6.class: word(0),
+	ipv4.hops: word(64), ipv4.class: word(0), ipv6.hops: word(64), ipv6.class: word(0), ipv4.wantErrors: word(0), ipv6.wantErrors: word(0),
 
 	{abi.SOL_SOCKET, abi.SO_DEBUG}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:      word(0),
 	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:      word(0),
 	{abi.SOL_SOCKET, abi.SO_PRIORITY}:       word(0),
-	{abi.IPPROTO_IP, abi.IP_RECVERR}:        word(0),
-	{abi.IPPROTO_IPV6, abi.IPV6_RECVERR}:    word(0),
 	maxSegment:                              word(536),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:     word(7200),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:    word(75),
@@ -72,7 +70,7 @@ var defaults = map[Option][]byte{
 // flags are the options that are on or off, and so read back as 1 or 0.
 var flags = []Option{
 	reuseAddress, reusePort, passCredentials, only6, urgentInline, broadcast, tcpCork, noDelay, linger,
-	ipv4.wantHops, ipv4.wantClass, ipv6.wantHops, ipv6.wantClass, {abi.IPPROTO_IP, abi.IP_RECVERR}, {abi.IPPROTO_IPV6, abi.IPV6_RECVERR},
+	ipv4.wantHops, ipv4.wantClass, ipv6.wantHops, ipv6.wantClass, ipv4.wantErrors, ipv6.wantErrors,
 	{abi.SOL_SOCKET, abi.SO_DEBUG}, {abi.SOL_SOCKET, abi.SO_DONTROUTE}, {abi.SOL_SOCKET, abi.SO_KEEPALIVE}, {abi.IPPROTO_TCP, abi.TCP_QUICKACK},
 }
 
@@ -167,6 +165,10 @@ func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 			number &^= congestionBits
 		}
 		value = word(int(uint8(number)))
+	case ipv4.wantErrors, ipv6.wantErrors:
+		if number == 0 {
+			s.bounces = nil
+		}
 	case maxSegment:
 		if number != 0 && number < leastSegment {
 			return nil, abi.EINVAL

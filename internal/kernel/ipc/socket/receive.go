@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
 
@@ -35,6 +36,8 @@ type Received struct {
 	Length int
 	Stream bool
 	Urgent bool
+	// Bounced says that it is from the queue of errors.
+	Bounced bool
 	// Held is as in caps.Data.
 	Held bool
 	// Discarded says that TCP has dropped Length bytes, as MSG_TRUNC asks, and gives none.
@@ -72,12 +75,12 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 	switch {
 	case op.FailureFirst && s.failure != 0 && !op.patience.begun && op.Flags&abi.MSG_ERRQUEUE == 0:
 		return Received{}, s.takeFailure()
+	case op.Flags&abi.MSG_ERRQUEUE != 0 && !s.unix() && !s.netlink():
+		return op.takeBounce(s)
 	case op.Flags&abi.MSG_OOB != 0 && s.kind == abi.SOCK_STREAM:
 		return op.takeUrgent(s)
 	case op.Flags&abi.MSG_OOB != 0 && s.unix():
 		return Received{}, abi.EOPNOTSUPP
-	case op.Flags&abi.MSG_ERRQUEUE != 0:
-		return Received{}, abi.EAGAIN
 	case op.Continued && s.inbox.atMark():
 		return Received{}, nil
 	}
@@ -188,6 +191,7 @@ func (s *socket) MadeRoom(n *node.Node) {
 	if other := s.other(n); other != nil {
 		if other.roomIn(n, s) > 0 {
 			other.async.noteRoom()
+			other.activity.Onsets.Note(n, ipc.If(!s.tcp() || other.activity.Full(), abi.POLLOUT))
 		}
 		if s.tcp() {
 			other.activity.Wake()

@@ -226,7 +226,7 @@ func (op *Send) sendDatagram(t *node.Task, s *socket) error {
 			return err
 		}
 	}
-	if err := op.binder.ensure(t, s); err != nil {
+	if err := op.binder.introduce(t, s); err != nil {
 		return err
 	}
 	if !op.whole {
@@ -241,11 +241,8 @@ func (op *Send) sendDatagram(t *node.Task, s *socket) error {
 	} else {
 		err = op.route(t, s)
 	}
-	if err == abi.ECONNREFUSED && !s.unix() { // UDP hears of it later, and only if it is connected
-		if s.connected {
-			s.failure = abi.ECONNREFUSED
-			s.activity.Changed()
-		}
+	if err == abi.ECONNREFUSED && !s.unix() { // UDP hears of it later, if at all
+		s.refused(t.Node, op.to, op.datagram)
 		return nil
 	}
 	if err == abi.ECONNREFUSED && s.connected && op.To == nil && s.peer == op.receiver {

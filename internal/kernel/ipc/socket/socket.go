@@ -103,6 +103,7 @@ type socket struct {
 	unused              bool      // it is a server's end on which no call has been made, and so may still be turned away
 	unaccepted          bool      // its listener has stopped without accepting it
 	failure             abi.Errno // to be reported once
+	bounces             []bounce
 	closing             caps.Closing
 }
 
@@ -259,6 +260,25 @@ func (s *socket) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.stat,
 // Inode implements fs.Unnamed.
 func (s *socket) Inode() *abi.Stat { return &s.stat }
 
+// Protocol is the attribute system.sockprotoname.
+func (s *socket) Protocol() string {
+	name := "TCP"
+	switch {
+	case s.netlink():
+		return "NETLINK"
+	case s.unix() && s.kind == abi.SOCK_STREAM:
+		return "UNIX-STREAM"
+	case s.unix():
+		return "UNIX"
+	case s.datagram():
+		name = "UDP"
+	}
+	if s.family == abi.AF_INET6 {
+		name += "v6"
+	}
+	return name
+}
+
 // Listening is for ipc.Splice.
 func (s *socket) Listening() bool { return s.listening }
 
@@ -293,7 +313,7 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 		ipc.If(s.readShut, abi.POLLIN|abi.POLLRDHUP)|
 		ipc.If(!s.connecting && (other == nil || s.writeShut || s.roomIn(t.Node, other) > 0), abi.POLLOUT)|
 		ipc.If(s.readShut && s.writeShut || !s.datagram() && !s.connected && !s.connecting, abi.POLLHUP)|
-		ipc.If(s.failure != 0, abi.POLLERR))
+		ipc.If(s.failure != 0 || len(s.bounces) > 0, abi.POLLERR))
 }
 
 // Parts implements caps.Relay, for a unix datagram socket whose peer is on another kernel.
@@ -346,8 +366,11 @@ func (s *socket) Close(t *node.Task, c *caps.Call) error {
 func (s *socket) hangUp(n *node.Node) {
 	s.activity.Changed()
 	other := s.other(n)
+	if other == nil {
+		return
+	}
+	other.activity.Onsets.Note(n, abi.POLLIN)
 	switch {
-	case other == nil:
 	case s.datagram():
 		other.activity.Departed()
 	case s.leavesUnread() || s.unaccepted || !s.unix() && s.options.abortive():
@@ -403,6 +426,7 @@ func (op *Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s.shut(read, write)
 	if other := s.other(t.Node); other != nil && !s.datagram() {
 		other.gotEnd = other.gotEnd || write && s.tcp()
+		other.activity.Onsets.Note(t.Node, abi.POLLIN)
 		other.shut(write, read && s.unix())
 	}
 	return nil, nil

@@ -52,6 +52,7 @@ func (m *master) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 			tty.send(t, &p.signals, -tty.foreground, signal)
 		}
 		p.typed++
+		tty.activity.Onsets.Note(t.Node, abi.POLLIN)
 		tty.activity.Arrived()
 	}
 	if p.typed == 0 {
@@ -156,6 +157,7 @@ func (s *slave) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		data = data[:min(len(data), queueSize-tty.output.Len())]
 	}
 	tty.show(t.Node, data)
+	tty.activity.Onsets.Note(t.Node, abi.POLLIN)
 	tty.activity.Arrived()
 	return len(data), nil
 }
