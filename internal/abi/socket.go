@@ -26,6 +26,8 @@ const (
 	IPPROTO_TCP  = 6
 	IPPROTO_UDP  = 17
 	IPPROTO_IPV6 = 41
+	IPPROTO_MAX  = 263
+	SOL_NETLINK  = 270
 )
 
 // The protocols of netlink that a chip has.
@@ -36,33 +38,45 @@ const (
 
 // Options at SOL_SOCKET.
 const (
-	SO_DEBUG      = 1
-	SO_REUSEADDR  = 2
-	SO_TYPE       = 3
-	SO_ERROR      = 4
-	SO_DONTROUTE  = 5
-	SO_BROADCAST  = 6
-	SO_SNDBUF     = 7
-	SO_RCVBUF     = 8
-	SO_KEEPALIVE  = 9
-	SO_OOBINLINE  = 10
-	SO_PRIORITY   = 12
-	SO_LINGER     = 13
-	SO_REUSEPORT  = 15
-	SO_PASSCRED   = 16
-	SO_PEERCRED   = 17
-	SO_RCVTIMEO   = 20
-	SO_SNDTIMEO   = 21
-	SO_ACCEPTCONN = 30
-	SO_PROTOCOL   = 38
-	SO_DOMAIN     = 39
-	SO_PEEK_OFF   = 42
+	SO_DEBUG       = 1
+	SO_REUSEADDR   = 2
+	SO_TYPE        = 3
+	SO_ERROR       = 4
+	SO_DONTROUTE   = 5
+	SO_BROADCAST   = 6
+	SO_SNDBUF      = 7
+	SO_RCVBUF      = 8
+	SO_KEEPALIVE   = 9
+	SO_OOBINLINE   = 10
+	SO_PRIORITY    = 12
+	SO_LINGER      = 13
+	SO_REUSEPORT   = 15
+	SO_PASSCRED    = 16
+	SO_PEERCRED    = 17
+	SO_RCVTIMEO    = 20
+	SO_SNDTIMEO    = 21
+	SO_ACCEPTCONN  = 30
+	SO_PROTOCOL    = 38
+	SO_DOMAIN      = 39
+	SO_PEEK_OFF    = 42
+	SO_RCVLOWAT    = 18
+	SO_SNDLOWAT    = 19
+	SO_TIMESTAMP   = 29
+	SO_SNDBUFFORCE = 32
+	SO_RCVBUFFORCE = 33
+	SO_TIMESTAMPNS = 35
+	SO_MARK        = 36
+	SO_PEERGROUPS  = 59
 )
 
 // Options of the protocols.
 const (
 	IP_TOS              = 1
 	IP_TTL              = 2
+	IP_PKTINFO          = 8
+	IP_MTU_DISCOVER     = 10
+	IP_MTU              = 14
+	IP_FREEBIND         = 15
 	IP_RECVERR          = 11
 	IP_RECVTTL          = 12
 	IP_RECVTOS          = 13
@@ -72,6 +86,12 @@ const (
 	TCP_KEEPIDLE        = 4
 	TCP_KEEPINTVL       = 5
 	TCP_KEEPCNT         = 6
+	TCP_SYNCNT          = 7
+	TCP_DEFER_ACCEPT    = 9
+	TCP_INFO            = 11
+	TCP_CONGESTION      = 13
+	TCP_FASTOPEN        = 23
+	TCP_NOTSENT_LOWAT   = 25
 	TCP_QUICKACK        = 12
 	TCP_USER_TIMEOUT    = 18
 	IPV6_UNICAST_HOPS   = 16
@@ -82,6 +102,11 @@ const (
 	IPV6_RECVTCLASS     = 66
 	IPV6_TCLASS         = 67
 	IPV6_MULTICAST_HOPS = 18
+	IPV6_MTU_DISCOVER   = 23
+	IPV6_MTU            = 24
+	IPV6_RECVPKTINFO    = 49
+	IPV6_PKTINFO        = 50
+	NETLINK_PKTINFO     = 3
 )
 
 // Flags of a message.

@@ -85,6 +85,8 @@ const (
 	B38400 = 0xf
 	CS8    = 0x30
 	CREAD  = 0x80
+	PARENB = 0x100
+	CLOCAL = 0x800
 )
 
 // Flags of Termios.Local.
@@ -105,33 +107,45 @@ const (
 
 // A terminal's ioctls. Those that end in 2 add the two speeds to a Termios.
 const (
-	TCGETS      = 0x5401
-	TCSETS      = 0x5402
-	TCSETSW     = 0x5403
-	TCSETSF     = 0x5404
-	TCGETA      = 0x5405
-	TCSETA      = 0x5406
-	TCSETAW     = 0x5407
-	TCSETAF     = 0x5408
-	TCSBRK      = 0x5409
-	TCXONC      = 0x540a
-	TCFLSH      = 0x540b
-	TIOCSCTTY   = 0x540e
-	TIOCGPGRP   = 0x540f
-	TIOCSPGRP   = 0x5410
-	TIOCOUTQ    = 0x5411
-	TIOCGWINSZ  = 0x5413
-	TIOCSWINSZ  = 0x5414
-	TIOCNOTTY   = 0x5422
-	TCSBRKP     = 0x5425
-	TIOCGSID    = 0x5429
-	TIOCGPTPEER = 0x5441
-	TCGETS2     = 0x802c542a
-	TCSETS2     = 0x402c542b
-	TCSETSW2    = 0x402c542c
-	TCSETSF2    = 0x402c542d
-	TIOCGPTN    = 0x80045430
-	TIOCSPTLCK  = 0x40045431
+	TCGETS       = 0x5401
+	TCSETS       = 0x5402
+	TCSETSW      = 0x5403
+	TCSETSF      = 0x5404
+	TCGETA       = 0x5405
+	TCSETA       = 0x5406
+	TCSETAW      = 0x5407
+	TCSETAF      = 0x5408
+	TCSBRK       = 0x5409
+	TCXONC       = 0x540a
+	TCFLSH       = 0x540b
+	TIOCSCTTY    = 0x540e
+	TIOCGPGRP    = 0x540f
+	TIOCSPGRP    = 0x5410
+	TIOCOUTQ     = 0x5411
+	TIOCGWINSZ   = 0x5413
+	TIOCSWINSZ   = 0x5414
+	TIOCEXCL     = 0x540c
+	TIOCNXCL     = 0x540d
+	TIOCGSOFTCAR = 0x5419
+	TIOCSSOFTCAR = 0x541a
+	TIOCPKT      = 0x5420
+	TIOCSETD     = 0x5423
+	TIOCGETD     = 0x5424
+	TIOCSBRK     = 0x5427
+	TIOCCBRK     = 0x5428
+	TIOCGPKT     = 0x80045438
+	TIOCGPTLCK   = 0x80045439
+	TIOCGEXCL    = 0x80045440
+	TIOCNOTTY    = 0x5422
+	TCSBRKP      = 0x5425
+	TIOCGSID     = 0x5429
+	TIOCGPTPEER  = 0x5441
+	TCGETS2      = 0x802c542a
+	TCSETS2      = 0x402c542b
+	TCSETSW2     = 0x402c542c
+	TCSETSF2     = 0x402c542d
+	TIOCGPTN     = 0x80045430
+	TIOCSPTLCK   = 0x40045431
 )
 
 // Arguments of TCFLSH.
@@ -147,4 +161,14 @@ const (
 	TCOON
 	TCIOFF
 	TCION
+)
+
+// What a master in packet mode is told.
+const (
+	TIOCPKT_FLUSHREAD = 1 << iota
+	TIOCPKT_FLUSHWRITE
+	TIOCPKT_STOP
+	TIOCPKT_START
+	TIOCPKT_NOSTOP
+	TIOCPKT_DOSTOP
 )

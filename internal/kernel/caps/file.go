@@ -19,7 +19,7 @@ import (
 // a ReadEnder, Sided, a Stream or Portable. For anything else, write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
-	// stay as they are for the rest of the step. size is 1 to MaxTransfer.
+	// stay as they are for the rest of the step. size is 1 to MaxTransfer, or 0 for one that is Unmoved.
 	Read(t *node.Task, c *Call, size int) ([]byte, error)
 	// Write takes some of data, which it must copy, and says how much: at least a byte, or an error.
 	// It is then called for the rest, with a fresh Call. data has 1 to MaxTransfer bytes, and is all
@@ -237,6 +237,12 @@ type Framed interface {
 	WriteEmpty(t *node.Task, c *Call) error
 }
 
+// Blind is a File that answers some writes without a look at their bytes. So it does if there are none, or they are at a bad address.
+type Blind interface {
+	// WriteUnseen returns EFAULT if it needs the bytes.
+	WriteUnseen(size int) (int, error)
+}
+
 // A WriteEnder is a File that wants to know when it is still open, but through no capability that may write.
 type WriteEnder interface {
 	EndWriting(n *node.Node)
@@ -286,3 +292,6 @@ type Notifier struct{ Inert }
 
 // Unmoved implements Unmoved.
 func (Notifier) Unmoved() {}
+
+// WriteUnseen implements Blind.
+func (Notifier) WriteUnseen(int) (int, error) { return 0, abi.EINVAL }

@@ -88,6 +88,7 @@ type Read struct {
 	Size      int
 	Flags     uint32 // status flags for this call alone
 	Caller    Caller
+	Vector    bool   // it is a readv, which never reaches a File if it has no room
 	Faults    bool   // as in Call
 	Tentative bool   // as in Call
 	Hold      bool   // the answer may be Held
@@ -156,6 +157,10 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 		}
 	} else if _, refuses := d.File().(Directory); refuses {
 		err = abi.EISDIR
+	} else if _, notifies := d.File().(Unmoved); notifies && !r.Vector { // it has a least size
+		if _, err = d.File().Read(t, &x.call, 0); err == node.ErrWait {
+			return nil, err
+		}
 	}
 	_, endless := d.File().(Endless)
 	held := r.Hold && len(data) > 0 && !endless
@@ -238,6 +243,9 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 	x.call.Caller, x.call.Spliced, x.call.Limit, x.call.Series = w.Caller, w.Spliced, w.Limit, w.Series
 	if file, ok := d.File().(Framed); ok && len(w.Bytes) == 0 && !w.Vector {
 		return 0, file.WriteEmpty(t, &x.call)
+	} else if file, ok := d.File().(Blind); ok && len(w.Bytes) == 0 && !w.Vector {
+		x.end(t, d, false)
+		return file.WriteUnseen(0)
 	}
 	for err == nil && w.written < len(w.Bytes) && !(w.Once && w.written > 0) {
 		var count int
@@ -279,6 +287,8 @@ type Refuse struct {
 	// Late says that Linux notices only when it has a byte to store. So at the end of a file there is no error,
 	// and an empty pipe is waited for.
 	Late bool
+	// Unseen is the size of a write whose bytes are at a bad address. A Blind file may take it, and the answer is then that count.
+	Unseen int
 
 	begun bool
 	call  Call
@@ -295,6 +305,9 @@ func (r *Refuse) Apply(t *node.Task, d *Description) (any, error) {
 	_, sized := d.File().(Sized)
 	if err := d.admit(r.Need, r.At, sized); err != nil {
 		return nil, err
+	}
+	if file, ok := d.File().(Blind); ok && r.Unseen > 0 {
+		return file.WriteUnseen(r.Unseen)
 	}
 	if r.Late && sized {
 		if !r.At.Explicit {

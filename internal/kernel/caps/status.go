@@ -65,6 +65,7 @@ func (u *Unread) Apply(t *node.Task, d *Description) (any, error) {
 		}
 		count, err := file.Unread()
 		return int64(count), err
+	case Endless, Directory:
 	case Sized:
 		size, err := file.Size(t, &u.call)
 		return size - d.Offset, err

@@ -227,10 +227,21 @@ func (d *device) Read(t *node.Task, _ *caps.Call, size int) ([]byte, error) {
 }
 
 func (d *device) Write(_ *node.Task, _ *caps.Call, data []byte) (int, error) {
-	if d.number == fullDevice {
-		return 0, abi.ENOSPC
+	if d.random() {
+		return len(data), nil
 	}
-	return len(data), nil
+	return d.WriteUnseen(len(data))
+}
+
+// WriteUnseen implements caps.Blind.
+func (d *device) WriteUnseen(size int) (int, error) {
+	switch {
+	case d.number == fullDevice:
+		return 0, abi.ENOSPC
+	case d.random() && size > 0:
+		return 0, abi.EFAULT
+	}
+	return size, nil
 }
 
 // Entropy is the Operation of RNDGETENTCNT. Its answer is an int32.

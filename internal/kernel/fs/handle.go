@@ -164,6 +164,8 @@ func (e *EditOpen) refusal(d *caps.Description) error {
 	case *Allocate, PunchHole:
 		if !mayWrite {
 			return abi.EBADF
+		} else if !isRegular && isPipe(d) {
+			return abi.ESPIPE
 		} else if !isRegular {
 			return abi.ENODEV
 		}
@@ -195,7 +197,7 @@ type Inspect struct{}
 
 // Inspected is what is known of an open file with no message to its inode's home.
 type Inspected struct {
-	// Type is 0 for a pipe or the like, which is not of the tree.
+	// Type is 0 for a socket or the like, which is not of the tree.
 	Type uint32
 	// Stored says that it is a regular file or a directory, and not of /proc or the like.
 	Stored, Readable bool
@@ -212,8 +214,21 @@ func (Inspect) Apply(_ *node.Task, d *caps.Description) (any, error) {
 		file.Direct = file.Stored && file.Type == abi.S_IFREG && h.opened.Volume.Kind != Anonymous
 	} else if _, distant := d.File().(caps.Distant); distant {
 		file.Type, file.Stored, file.Direct = abi.S_IFREG, true, true
+	} else if isPipe(d) {
+		file.Type = abi.S_IFIFO
 	}
 	return file, nil
+}
+
+// isPipe takes a job's streams for pipes too.
+func isPipe(d *caps.Description) bool {
+	switch d.File().(type) {
+	case caps.Framed, caps.Unmoved, interface{ Terminal() }:
+		return false
+	case caps.Poller, caps.Sided:
+		return true
+	}
+	return false
 }
 
 // computed is a Provider's regular file. It is made anew whenever it is read from the start.

@@ -399,10 +399,6 @@ func (r *RecordLock) resolve(t *node.Task, d *caps.Description) (lock, error) {
 	switch {
 	case f.Type < 0 || f.Type > abi.F_UNLCK || r.Test && f.Type == abi.F_UNLCK || f.Whence < 0 || f.Whence > abi.SEEK_END:
 		return lock{}, abi.EINVAL
-	case !r.Test && f.Type != abi.F_UNLCK && !d.Cap.Rights.Has([...]caps.Rights{caps.MayRead, caps.MayWrite}[f.Type]):
-		return lock{}, abi.EBADF
-	case !r.Test && f.Type == abi.F_RDLCK && d.Flags&abi.O_ACCMODE == abi.O_WRONLY:
-		return lock{}, abi.EBADF
 	case f.Whence == abi.SEEK_CUR:
 		from = d.Offset
 	case f.Whence == abi.SEEK_END && h != nil:
@@ -432,6 +428,12 @@ func (r *RecordLock) resolve(t *node.Task, d *caps.Description) (lock, error) {
 		return lock{}, abi.EOVERFLOW
 	case f.Len > 0:
 		l.Last = l.First + f.Len - 1
+	}
+	if !r.Test && f.Type != abi.F_UNLCK {
+		need := [...]caps.Rights{caps.MayRead, caps.MayWrite}[f.Type]
+		if !d.Cap.Rights.Has(need) || need == caps.MayRead && d.Flags&abi.O_ACCMODE == abi.O_WRONLY {
+			return lock{}, abi.EBADF
+		}
 	}
 	return l, nil
 }

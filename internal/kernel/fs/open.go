@@ -24,7 +24,7 @@ func (p *Path) open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 	if flags&abi.O_PATH != 0 {
 		flags &= abi.O_PATH | abi.O_DIRECTORY | abi.O_NOFOLLOW | abi.O_CLOEXEC
 	} else {
-		flags |= abi.O_LARGEFILE
+		flags = flags&knownOpenFlags | abi.O_LARGEFILE
 	}
 	if p.purpose = toKeep; writes(flags) || flags&(abi.O_CREAT|abi.O_TRUNC) != 0 {
 		p.purpose = toChange
@@ -52,6 +52,9 @@ func (p *Path) open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 		}
 	}
 }
+
+// knownOpenFlags has all that mean something. Linux ignores the rest.
+const knownOpenFlags = 0o37777703
 
 func writes(flags uint32) bool { return flags&abi.O_ACCMODE != abi.O_RDONLY }
 

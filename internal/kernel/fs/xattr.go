@@ -66,7 +66,8 @@ type SetXattr struct {
 
 // permit refuses the caller.
 func (e SetXattr) permit(file cred.File) error {
-	switch space, _, _ := strings.Cut(e.Name, "."); {
+	switch space, _, spaced := strings.Cut(e.Name, "."); {
+	case !spaced:
 	case e.Name == cred.FileCapabilities:
 		if _, valid := cred.ParseGranted(e.Value); !valid && !e.Remove {
 			return abi.EINVAL
@@ -169,13 +170,14 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 		return nil, abi.ENODATA
 	case !supported:
 		return nil, abi.EOPNOTSUPP
-	case name != "" && checkXattr(name) != nil:
-		return nil, checkXattr(name)
 	}
-	if strings.HasPrefix(name, "user.") {
+	if space, _, spaced := strings.Cut(name, "."); name != "" && (!spaced || space != "trusted" && space != "security" && space != "system") {
 		if err := p.require(t, abi.R_OK, wantAttributes); err != nil {
 			return nil, err
 		}
+	}
+	if err := checkXattr(name); name != "" && err != nil {
+		return nil, err
 	}
 	if a, known := part.Of(t.Node).peekAttributes(t.Node, p.found); p.ask.Begun() || !known || a.Extended {
 		list, err = askXattrs(t, &p.ask, readXattrs{File: p.found.Ref, Name: name})

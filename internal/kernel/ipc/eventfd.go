@@ -66,6 +66,14 @@ func (e *eventFD) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	return countSize, nil
 }
 
+// WriteUnseen implements caps.Blind.
+func (*eventFD) WriteUnseen(size int) (int, error) {
+	if size != countSize {
+		return 0, abi.EINVAL
+	}
+	return 0, abi.EFAULT
+}
+
 func (e *eventFD) Poll(t *node.Task) caps.Readiness {
 	return e.Activity.Report(t, If(e.count > 0, abi.POLLIN)|If(e.count < maxCount, abi.POLLOUT))
 }

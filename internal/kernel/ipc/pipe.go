@@ -271,6 +271,17 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	return count, nil
 }
 
+// WriteUnseen implements caps.Blind.
+func (e *pipeEnd) WriteUnseen(size int) (int, error) {
+	switch {
+	case size == 0:
+		return 0, nil
+	case e.pipe.readers.open == 0:
+		return 0, abi.EPIPE
+	}
+	return 0, abi.EFAULT
+}
+
 func (e *pipeEnd) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 	if e.name != nil {
 		return e.name.Stat(t, c)

@@ -37,14 +37,14 @@ type Exec struct {
 
 // NewExec prepares an execveat.
 func NewExec(dirfd int, path string, flags int, command Command) *Exec {
-	execfn := path
+	execfn, through := path, (*int)(nil)
 	if dirfd != abi.AT_FDCWD && !strings.HasPrefix(path, "/") {
-		execfn = strings.TrimSuffix("/dev/fd/"+strconv.Itoa(dirfd)+"/"+path, "/")
+		execfn, through = strings.TrimSuffix("/dev/fd/"+strconv.Itoa(dirfd)+"/"+path, "/"), new(dirfd)
 	}
 	if len(command.Argv) == 0 {
 		command.Argv = []string{""}
 	}
-	return &Exec{loader: loader{dirfd: dirfd, path: path, flags: flags, execfn: execfn, Command: command}}
+	return &Exec{loader: loader{dirfd: dirfd, path: path, flags: flags, execfn: execfn, through: through, Command: command}}
 }
 
 // Step returns ErrWait, an errno with nothing changed, or nil with the thread at the new entry point.

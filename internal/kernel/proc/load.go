@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
@@ -23,7 +22,7 @@ const (
 	MovableBase = 0x1_1555_4000
 	// scriptLine and scriptDepth bound #! scripts, as Linux does.
 	scriptLine  = 256
-	scriptDepth = 4
+	scriptDepth = 5
 	leastStack  = 128 << 10
 	// DefaultStack is the RLIMIT_STACK that a job begins with.
 	DefaultStack = 8 << 20
@@ -49,7 +48,10 @@ type loader struct {
 	opening         fs.OpenProgram
 	program, helper *executable // the helper is the dynamic linker
 	scripts         int
-	search          *toolSearch // while this is set, the helper is a tool of the host's
+	// through is the descriptor that execfn names, if it is not path.
+	through *int
+	marked  node.Ask
+	search  *toolSearch // while this is set, the helper is a tool of the host's
 }
 
 // loaded is a program that is ready to start.
@@ -135,7 +137,7 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 			return nil, err
 		}
 		if elf = bytes.HasPrefix(head, []byte(elfMagic)); !elf {
-			if err := l.followScript(t.Node, head); err != nil {
+			if err := l.followScript(t, files, head); err != nil {
 				return nil, err
 			}
 		} else if len(head) >= 20 && le.Uint16(head[18:]) != elfRISCV && l.program.File.Volume.Kind == fs.Live {
@@ -179,30 +181,6 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 		return nil, err
 	}
 	return result, nil
-}
-
-// followScript makes the interpreter of a #! line the program.
-func (l *loader) followScript(n *node.Node, head []byte) error {
-	line, isScript := strings.CutPrefix(string(head), "#!")
-	line, _, _ = strings.Cut(line, "\n")
-	line, _, _ = strings.Cut(line, "\x00")
-	if line = strings.Trim(line, " \t"); !isScript || line == "" {
-		return &LoadError{Errno: abi.ENOEXEC, Reason: l.path + " is neither a riscv64 ELF program nor a #! script"}
-	}
-	if l.scripts++; l.scripts > scriptDepth {
-		return abi.ELOOP
-	}
-	words := []string{line}
-	if i := strings.IndexAny(line, " \t"); i >= 0 {
-		words = []string{line[:i], strings.TrimLeft(line[i:], " \t")}
-	}
-	script := l.path
-	if l.scripts == 1 {
-		script = l.execfn
-	}
-	l.Argv, l.path = slices.Concat(words, []string{script}, l.Argv[1:]), words[0]
-	l.close(n, &l.program)
-	return nil
 }
 
 func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a *Attributes) error {

@@ -131,6 +131,7 @@ type homeState struct {
 	signals        signalQueue
 	status         abi.WaitStatus
 	exitSignal     abi.Signal
+	begotten       uint64     // counts its children
 	hadClones      bool       // among its children
 	deathWish      abi.Signal // sent when the parent ends
 	forked, execed bool

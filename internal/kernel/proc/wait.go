@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -17,8 +18,9 @@ func init() {
 // child is a parent's record of a child, so that wait needs to ask nobody.
 type child struct {
 	group    PID
-	thread   PID  // that made it, or 0
-	clone    bool // its signal on exit is not SIGCHLD
+	rank     uint64 // as on Linux, wait finds the eldest first
+	thread   PID    // that made it, or 0
+	clone    bool   // its signal on exit is not SIGCHLD
 	uid      uint32
 	ended    bool
 	reported bool           // ever
@@ -80,7 +82,8 @@ func (r report) Serve(t *node.Task) (any, error) {
 		k.noteVacated(t.From, r)
 	}
 	if !c.reported || !slices.Contains(p.reports, r.Child) {
-		p.reports, c.reported = append(p.reports, r.Child), true
+		at, _ := slices.BinarySearchFunc(p.reports, c.rank, func(pid PID, rank uint64) int { return cmp.Compare(p.children[pid].rank, rank) })
+		p.reports, c.reported = slices.Insert(p.reports, at, r.Child), true
 	}
 	action := p.attributes.Action(abi.SIGCHLD)
 	if ended && !c.clone && (action.Handler == abi.SIG_IGN || action.Flags&abi.SA_NOCLDWAIT != 0) {
@@ -107,6 +110,8 @@ func (p *Process) addChild(pid PID, c *child) {
 	if p.children == nil {
 		p.children = map[PID]*child{}
 	}
+	p.begotten++
+	c.rank = p.begotten
 	p.children[pid], p.hadClones = c, p.hadClones || c.clone
 }
 
@@ -288,7 +293,7 @@ func (w *Wait) names(pid PID, c *child) bool {
 
 func (w *Wait) matches(p *Process, pid PID, c *child) bool {
 	ofTheSort := w.Options&abi.WALL != 0 || c.clone == (w.Options&abi.WCLONE != 0)
-	return ofTheSort && w.names(pid, c) && (w.Options&abi.WNOTHREAD == 0 || p.threadOf(c) == w.Thread)
+	return ofTheSort && (!c.ended || w.Options&abi.WEXITED != 0) && w.names(pid, c) && (w.Options&abi.WNOTHREAD == 0 || p.threadOf(c) == w.Thread)
 }
 
 // threadOf returns the thread whose child it is: the one that made it, while that lives, and otherwise the oldest.
@@ -335,7 +340,7 @@ func (w *Wait) anyChild(p *Process) bool {
 		return true
 	case w.Child != 0:
 		return p.children[w.Child] != nil && w.matches(p, w.Child, p.children[w.Child])
-	case w.Group == 0 && w.Options&abi.WTHREADS == 0 && !p.hadClones:
+	case w.Group == 0 && w.Options&(abi.WTHREADS|abi.WEXITED) == abi.WEXITED && !p.hadClones:
 		return len(p.children) > 0
 	}
 	return slices.ContainsFunc(slices.Sorted(maps.Keys(p.children)), func(pid PID) bool {

@@ -30,6 +30,9 @@ func marking(set, clear vm.Marks) vm.Change {
 }
 
 func sysMadvise(c *Call) (uint64, error) {
+	if c.Args[1] != 0 && c.Args[0]+vm.RoundUp(c.Args[1]) <= c.Args[0] { // it wraps round
+		return 0, abi.EINVAL
+	}
 	change := vm.Change{Action: vm.Probe}
 	switch c.Int(2) {
 	case abi.MADV_REMOVE:

@@ -35,7 +35,7 @@ func declareCommands(table map[uint32]handler, run handler, commands []uint32) {
 func init() {
 	declare(
 		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no write lease on a file that came with the job or the image: EAGAIN; opens of a device, or of a file of the image, do not share a write hint"},
-		Syscall{Name: "ioctl", Run: sysIoctl, Gap: "only the commands of descriptors and terminals, and those that describe the loopback interface"},
+		Syscall{Name: "ioctl", Run: descriptorFirst(sysIoctl), Gap: "only the commands of descriptors and terminals, and those that describe the loopback interface"},
 	)
 	declareFcntl(fcntlSameFile, abi.F_DUPFD_QUERY)
 	declareFcntl(func(c *Call) (uint64, error) {
@@ -63,10 +63,7 @@ func control(c *Call, table map[uint32]handler, unknown abi.Errno) (uint64, erro
 	if run := table[uint32(c.Args[1])]; run != nil {
 		return run(c)
 	}
-	if err := c.requireOpen(c.Int(0)); err != nil {
-		return 0, err
-	}
-	return 0, unknown
+	return 0, c.refuseOpen(unknown)
 }
 
 func fcntlDuplicate(c *Call) (uint64, error) {

@@ -48,7 +48,8 @@ type copyEnd struct {
 var copierState = stateOf[copier]()
 
 func (e *copyEnd) is(kind uint32) bool { return e.stat.Mode&abi.S_IFMT == kind }
-func (e *copyEnd) stream() bool        { return e.is(abi.S_IFIFO) && !e.status.Sized || e.is(abi.S_IFSOCK) }
+func (e *copyEnd) isPipe() bool        { return e.is(abi.S_IFIFO) && !e.status.Sized }
+func (e *copyEnd) stream() bool        { return e.isPipe() || e.is(abi.S_IFSOCK) }
 func (e *copyEnd) appends() bool       { return e.status.Flags&abi.O_APPEND != 0 }
 
 // positioned reports whether it is read at offsets. A job's stdin may be even while it calls itself a pipe.
@@ -96,18 +97,6 @@ func (e *copyEnd) open(c *Call, fd int, pointer uint64) (err error) {
 	return err
 }
 
-// checkOffsets refuses one that a stream cannot have, or that is negative.
-func checkOffsets(ends ...*copyEnd) error {
-	for _, e := range ends {
-		if e.pointer != 0 && e.stream() {
-			return abi.ESPIPE
-		} else if e.at.Offset < 0 {
-			return abi.EINVAL
-		}
-	}
-	return nil
-}
-
 // permitted reports whether the two descriptors were opened for the copy.
 func permitted(in, out *copyEnd) bool {
 	return in.cap.Rights.Has(caps.MayRead) && out.cap.Rights.Has(caps.MayWrite)
@@ -125,9 +114,13 @@ type copyArguments struct {
 func sysSendfile(c *Call) (uint64, error) {
 	a := copyArguments{in: c.Int(1), out: c.Int(0), inOffset: c.Args[2], size: c.Args[3]}
 	return copyBetween(c, a, func(in, out *copyEnd) error {
-		switch err := checkOffsets(in, out); {
-		case err != nil:
-			return err
+		switch {
+		case !in.cap.Rights.Has(caps.MayRead):
+			return abi.EBADF
+		case in.pointer != 0 && !in.status.Sized:
+			return abi.ESPIPE
+		case in.at.Offset < 0:
+			return abi.EINVAL
 		case !permitted(in, out):
 			return abi.EBADF
 		case out.is(abi.S_IFIFO) && (in.rereadable() || in.is(abi.S_IFSOCK)):
@@ -176,11 +169,13 @@ func sysSplice(c *Call) (uint64, error) {
 		return 0, err
 	}
 	return copyBetween(c, a, func(in, out *copyEnd) error {
-		switch err := checkOffsets(in, out); {
-		case err != nil:
-			return err
+		switch {
+		case in.pointer != 0 && in.isPipe(), out.pointer != 0 && out.isPipe():
+			return abi.ESPIPE
 		case !permitted(in, out):
 			return abi.EBADF
+		case in.pointer != 0 && !in.status.Sized, out.pointer != 0 && !out.status.Sized, in.at.Offset < 0, out.at.Offset < 0:
+			return abi.EINVAL
 		case in.is(abi.S_IFIFO) && out.is(abi.S_IFREG) && !out.appends(), in.rereadable() && out.is(abi.S_IFIFO):
 			return nil
 		case in.is(abi.S_IFIFO) && (out.is(abi.S_IFCHR) || out.is(abi.S_IFSOCK)):

@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"cmp"
 	"math"
 
 	"rookery/internal/abi"
@@ -35,6 +36,22 @@ func (c *Call) requireOpen(fd int) error {
 		return abi.EBADF
 	}
 	return err
+}
+
+// refuseOpen returns the refusal, unless the descriptor in argument 0 is not open, which Linux notices first.
+func (c *Call) refuseOpen(refusal abi.Errno) error {
+	return cmp.Or[error](c.requireOpen(c.Int(0)), refusal)
+}
+
+// descriptorFirst is for a handler that looks at its other arguments before the descriptor in argument 0, as Linux does not.
+func descriptorFirst(h handler) handler {
+	return func(c *Call) (uint64, error) {
+		result, err := h(c)
+		if err == abi.EINVAL || err == abi.EFAULT {
+			err = c.refuseOpen(err.(abi.Errno))
+		}
+		return result, err
+	}
 }
 
 // usable returns what a descriptor names, unless that has been revoked. It is for calls that do not

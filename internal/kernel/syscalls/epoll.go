@@ -7,6 +7,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/poll"
+	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 )
 
@@ -14,7 +15,7 @@ func init() {
 	declare(
 		Syscall{Name: "epoll_create1", Run: sysEpollCreate, Changes: true},
 		Syscall{Name: "epoll_ctl", Run: sysEpollControl},
-		Syscall{Name: "epoll_pwait", Run: sysEpollWait, Polls: true},
+		Syscall{Name: "epoll_pwait", Run: descriptorFirst(sysEpollWait), Polls: true},
 		Syscall{Name: "epoll_pwait2", Run: sysEpollWait2, Polls: true},
 	)
 }
@@ -104,6 +105,8 @@ func epollWait(c *Call, deadline int64) (uint64, error) {
 	most := c.Int(2)
 	if most <= 0 || most > math.MaxInt32/poll.EventSize {
 		return 0, abi.EINVAL
+	} else if c.Args[1] >= vm.Top {
+		return 0, abi.EFAULT
 	}
 	s := epollWaitOf(c)
 	if !s.begun {

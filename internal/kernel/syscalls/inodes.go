@@ -1,6 +1,8 @@
 package syscalls
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
@@ -22,7 +24,7 @@ func init() {
 		Syscall{Name: "utimensat", Run: sysUtimensat, Changes: true, Gap: notOfTree},
 		Syscall{Name: "truncate", Run: sysTruncate, Changes: true},
 		Syscall{Name: "ftruncate", Run: sysFtruncate, Changes: true},
-		Syscall{Name: "fallocate", Run: sysFallocate, Changes: true, Gap: "no FALLOC_FL_ZERO_RANGE and no shifting, as on tmpfs"},
+		Syscall{Name: "fallocate", Run: descriptorFirst(sysFallocate), Changes: true, Gap: "no FALLOC_FL_ZERO_RANGE and no shifting, as on tmpfs"},
 		Syscall{Name: "fsync", Run: syncFile(canSync)},
 		Syscall{Name: "fdatasync", Run: syncFile(canSync)},
 		Syscall{Name: "sync_file_range", Run: checkFile(canSyncRange)},
@@ -32,7 +34,7 @@ func init() {
 		Syscall{Name: "fadvise64", Run: checkFile(canAdvise), Gap: "advice is ignored"},
 		Syscall{Name: "memfd_create", Run: sysMemfdCreate, Changes: true, Gap: "no huge pages"},
 	)
-	declareFcntl(fcntlAddSeals, abi.F_ADD_SEALS)
+	declareFcntl(descriptorFirst(fcntlAddSeals), abi.F_ADD_SEALS)
 	declareFcntl(func(c *Call) (uint64, error) {
 		seals, err := apply[uint8](c, new(fs.GetSeals))
 		return uint64(seals), err
@@ -104,7 +106,7 @@ func sysUtimensat(c *Call) (uint64, error) {
 	}
 	for _, time := range s.times {
 		if uint64(time.Nsec) >= 1e9 && time.Nsec != abi.UTIME_NOW && time.Nsec != abi.UTIME_OMIT {
-			return 0, abi.EINVAL
+			return 0, s.refuse(c)
 		}
 	}
 	e := fs.SetTimes{Atime: s.times[0], Mtime: s.times[1], By: c.Thread.Credentials}
@@ -118,6 +120,18 @@ func sysUtimensat(c *Call) (uint64, error) {
 	default:
 		return editOpen(c, e)
 	}
+}
+
+// refuse is for times that make no sense, which Linux notices once it has found the file.
+func (s *utimeState) refuse(c *Call) error {
+	if c.Args[1] == 0 && c.Int(0) != abi.AT_FDCWD {
+		return c.refuseOpen(abi.EINVAL)
+	}
+	err := s.path.load(c, c.Int(0), c.Args[1], c.Int(3)&(abi.AT_SYMLINK_NOFOLLOW|abi.AT_EMPTY_PATH))
+	if err == nil {
+		_, err = s.path.Stat(c.Task)
+	}
+	return cmp.Or[error](err, abi.EINVAL)
 }
 
 type truncateState struct {
@@ -171,7 +185,7 @@ func sysFallocate(c *Call) (uint64, error) {
 	case offset < 0 || length <= 0:
 		return 0, abi.EINVAL
 	case mode&^abi.FALLOC_FL_KEEP_SIZE != 0 && mode != punch:
-		return 0, abi.EOPNOTSUPP
+		return 0, c.refuseOpen(abi.EOPNOTSUPP)
 	case offset > fs.MaxSize-length:
 		return 0, abi.EFBIG
 	case mode == punch:
@@ -260,7 +274,7 @@ func canReadAhead(_ *Call, file fs.Inspected) error {
 func canAdvise(c *Call, file fs.Inspected) error {
 	const lastAdvice = 5 // POSIX_FADV_NOREUSE
 	switch {
-	case file.Type == 0:
+	case file.Type == abi.S_IFIFO:
 		return abi.ESPIPE
 	case int64(c.Args[2]) < 0 || uint32(c.Args[3]) > lastAdvice:
 		return abi.EINVAL

@@ -8,7 +8,7 @@ import (
 
 func init() {
 	declare(Syscall{Name: "flock", Run: sysFlock})
-	declareFcntl(fcntlLock, abi.F_GETLK, abi.F_SETLK, abi.F_SETLKW, abi.F_OFD_GETLK, abi.F_OFD_SETLK, abi.F_OFD_SETLKW)
+	declareFcntl(descriptorFirst(fcntlLock), abi.F_GETLK, abi.F_SETLK, abi.F_SETLKW, abi.F_OFD_GETLK, abi.F_OFD_SETLK, abi.F_OFD_SETLKW)
 }
 
 func sysFlock(c *Call) (uint64, error) {

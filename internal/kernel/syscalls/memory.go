@@ -18,7 +18,7 @@ func init() {
 		Syscall{Name: "mmap", Run: sysMmap, Changes: true, Gap: "no huge pages"},
 		Syscall{Name: "munmap", Run: sysMunmap, Changes: true},
 		Syscall{Name: "mprotect", Run: sysMprotect, Changes: true},
-		Syscall{Name: "mremap", Run: growing((*growth).mremap), Changes: true, Gap: "no MREMAP_DONTUNMAP"},
+		Syscall{Name: "mremap", Run: growing((*growth).mremap), Changes: true, Gap: "no MREMAP_DONTUNMAP, and no second mapping by an old size of 0"},
 		// A store to code takes effect at once, on every kernel.
 		Syscall{Name: "riscv_flush_icache", Run: succeed},
 	)
@@ -268,6 +268,11 @@ func sysMprotect(c *Call) (uint64, error) {
 		var err error
 		if change.Start, err = c.Mem.Space.MappingStart(c.Task, c.Args[0]); err == node.ErrWait {
 			return 0, err
+		}
+		// A stack whose size has a bound is mapped whole, and so has no such mark.
+		isStack := c.Args[0] < vm.StackTop && c.Args[0] >= vm.StackTop-vm.MaxStack
+		if marks, err := c.Mem.Space.MarksAt(c.Task, c.Args[0]); err == nil && marks&vm.GrowsDown == 0 && !isStack {
+			return 0, abi.EINVAL
 		}
 	}
 	result, err := changeRange(c, change, abi.ENOMEM)

@@ -90,6 +90,8 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 				x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: abi.EFAULT, Flags: x.flags, Late: late}
 				if x.left[0].addr < vm.Top && x.at.Offset+int64(x.left.size(abi.MAX_RW_COUNT)) < 0 {
 					x.refusal.Errno, x.refusal.Late = abi.EINVAL, false
+				} else if need == caps.MayWrite && x.left[0].addr < vm.Top {
+					x.refusal.Unseen = x.left.size(abi.MAX_RW_COUNT)
 				}
 				break
 			}
@@ -109,23 +111,25 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 				return 0, err
 			}
 		}
-		return 0, x.refuse(c)
+		return x.refuse(c)
 	}
 }
 
 // refuse ends a transfer whose arguments are bad. If it has waited for data, the buffer may have been mapped
 // meanwhile, and then the call starts again.
-func (x *transfer) refuse(c *Call) error {
-	_, err := caps.DoCap[any](c.Task, &c.Ask, x.cap, x.refusal)
+func (x *transfer) refuse(c *Call) (uint64, error) {
+	answer, err := caps.DoCap[any](c.Task, &c.Ask, x.cap, x.refusal)
 	if _, anyway := err.(caps.ReadAnyway); anyway {
 		x.room, x.doomed = x.left.size(caps.MaxTransfer), true
 	} else if err != abi.EFAULT || !x.refusal.Late {
-		return err
+		count, _ := answer.(int)
+		wrote(c, x.cap, 0, err)
+		return uint64(count), err
 	} else if err := x.left.probe(c, &x.room, caps.MaxTransfer); err != nil {
-		return err
+		return 0, err
 	}
 	x.refusal, c.Ask = nil, node.Ask{}
-	return c.Task.WakeAt(c.Node.Now() + 1)
+	return 0, c.Task.WakeAt(c.Node.Now() + 1)
 }
 
 // partial is the result of a call that has moved some bytes, and may then have met an error.
@@ -199,7 +203,7 @@ func (x *transfer) load(c *Call, form transferForm) (err error) {
 	} else {
 		x.left, err = oneBuffer(c.Args[1], c.Args[2])
 	}
-	if err == nil && form&formFlags != 0 {
+	if err == nil && form&formFlags != 0 && len(x.left) > 0 {
 		x.flags, err = transferFlags(c.Int(5))
 	}
 	return err
@@ -259,7 +263,7 @@ func (x *transfer) take(c *Call) error {
 	}
 	hold = hold && !x.left.takesAtOnce(c, min(x.room, caps.OnLoan(c.Node, x.cap)))
 	faults := x.doomed || x.room < x.left.size(caps.MaxTransfer)
-	read := caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Faults: faults, Hold: hold, Series: x.readSeries(c)}
+	read := caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Vector: x.vector, Faults: faults, Hold: hold, Series: x.readSeries(c)}
 	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, read))
 	if err == abi.EKEYREVOKED {
 		x.cap.NoteRevoked(c.Node)

@@ -13,7 +13,7 @@ func init() {
 	declare(
 		Syscall{Name: "socket", Run: sysSocket, Changes: true, Gap: "unix sockets, TCP and UDP on loopback, and enough of netlink to list that; no raw sockets"},
 		Syscall{Name: "socketpair", Run: sysSocketpair, Changes: true},
-		Syscall{Name: "bind", Run: sysBind},
+		Syscall{Name: "bind", Run: descriptorFirst(sysBind)},
 		Syscall{Name: "listen", Run: sysListen},
 		Syscall{Name: "connect", Run: sysConnect},
 		Syscall{Name: "accept", Run: func(c *Call) (uint64, error) { return accept(c, 0) }, Changes: true},
@@ -21,8 +21,8 @@ func init() {
 		Syscall{Name: "shutdown", Run: sysShutdown},
 		Syscall{Name: "getsockname", Run: func(c *Call) (uint64, error) { return socketName(c, false) }},
 		Syscall{Name: "getpeername", Run: func(c *Call) (uint64, error) { return socketName(c, true) }},
-		Syscall{Name: "setsockopt", Run: sysSetsockopt, Gap: "options that tune a network are only remembered; no multicast"},
-		Syscall{Name: "getsockopt", Run: sysGetsockopt},
+		Syscall{Name: "setsockopt", Run: descriptorFirst(sysSetsockopt), Gap: "only the common options, of which those that tune a network are only remembered; no multicast, filters or UDP_*"},
+		Syscall{Name: "getsockopt", Run: sysGetsockopt, Gap: "only the options that setsockopt has, and the common facts; TCP_INFO counts nothing"},
 	)
 	declareIoctl(ioctlNumber(socket.AtMark{}), abi.SIOCATMARK)
 }
@@ -80,10 +80,7 @@ func (a *addressing) load(c *Call, addr uint64, size int) error {
 	if err := c.Mem.Read(addr, b); err != nil {
 		return err
 	}
-	address, err := socket.ParseAddress(b)
-	if err != nil {
-		return err
-	}
+	address := socket.ParseAddress(b)
 	if address.InTree() {
 		caller, err := c.Caller()
 		if err != nil {
@@ -102,10 +99,16 @@ func (a *addressing) resolve(c *Call, addr uint64, size int) error {
 		return err
 	}
 	a.address.Endpoint, err = a.path.Endpoint(c.Task)
+	if errno, failed := err.(abi.Errno); failed && !errno.Restarts() {
+		a.address.Unfound = errno
+		return nil
+	}
 	return err
 }
 
-func (a *addressing) unresolved() bool { return a.path != nil && a.address.Endpoint == node.Name{} }
+func (a *addressing) unresolved() bool {
+	return a.path != nil && a.address.Unfound == 0 && a.address.Endpoint == node.Name{}
+}
 
 // makeNode makes the socket node that bind is to leave in the file tree.
 func (a *addressing) makeNode(c *Call) error {
@@ -120,6 +123,18 @@ func (a *addressing) makeNode(c *Call) error {
 		return abi.EADDRINUSE
 	}
 	return err
+}
+
+// refuseSecondName is for a socket that has one. Linux finds that out only when it has made the node.
+func (a *addressing) refuseSecondName(c *Call) error {
+	switch _, err := a.path.Stat(c.Task); err {
+	case nil:
+		return abi.EADDRINUSE
+	case abi.ENOENT:
+		return abi.EINVAL
+	default:
+		return err
+	}
 }
 
 // storeSized writes as much of a value as fits in the length at lengthAddr, and returns that length.
@@ -167,6 +182,8 @@ func sysBind(c *Call) (uint64, error) {
 		_, err := caps.DoCap[any](c.Task, &a.checked, a.socket, &socket.Bind{Address: *a.address, Dry: true})
 		if err == nil {
 			err = a.makeNode(c)
+		} else if err == abi.EISCONN {
+			err = a.refuseSecondName(c)
 		}
 		if err != nil {
 			return 0, err
@@ -272,16 +289,18 @@ func socketName(c *Call, peer bool) (uint64, error) {
 	return 0, c.storeAddress(c.Args[1], c.Args[2], address)
 }
 
-// longestOption is the size of a struct timeval.
+// longestOption is the size of a struct timeval, and of the name of a way to control congestion.
 const longestOption = 16
 
 func sysSetsockopt(c *Call) (uint64, error) {
 	if c.Int(4) < 0 {
 		return 0, abi.EINVAL
 	}
-	op := &socket.SetOption{Option: socket.Option{Level: c.Int(1), Name: c.Int(2)}, Value: make([]byte, min(c.Int(4), longestOption))}
+	op := &socket.SetOption{Option: socket.Option{Level: c.Int(1), Name: c.Int(2)}, Value: make([]byte, min(c.Int(4), longestOption)), By: c.Thread.Credentials}
 	if !c.Ask.Begun() {
-		if err := c.Mem.Read(c.Args[3], op.Value); err != nil {
+		if err := c.Mem.Read(c.Args[3], op.Value); err == abi.EFAULT {
+			op.Faults = true
+		} else if err != nil {
 			return 0, err
 		}
 	}
@@ -289,17 +308,26 @@ func sysSetsockopt(c *Call) (uint64, error) {
 	return 0, err
 }
 
+var optionRoomOf = stateOf[int32]()
+
 func sysGetsockopt(c *Call) (uint64, error) {
-	value, err := apply[[]byte](c, socket.GetOption{Option: socket.Option{Level: c.Int(1), Name: c.Int(2)}})
+	op, room := socket.GetOption{Option: socket.Option{Level: c.Int(1), Name: c.Int(2)}, Users: c.users()}, optionRoomOf(c)
+	if !c.Ask.Begun() {
+		if err := c.Load(c.Args[4], room); err == abi.EFAULT {
+			op.Faults = true
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	op.Room = int(*room)
+	value, err := apply[[]byte](c, op)
 	if err != nil {
 		return 0, err
+	} else if len(value) > op.Room { // a list is given whole or not at all
+		c.Store(c.Args[4], int32(len(value)))
+		return 0, abi.ERANGE
 	}
-	if c.Int(1) == abi.SOL_SOCKET && c.Int(2) == abi.SO_PEERCRED {
-		value = socket.ParseIdentity(value).ShownIn(c.users()).Bytes()
-	}
-	room, err := c.storeSized(c.Args[3], c.Args[4], value)
-	if err == nil {
-		c.Store(c.Args[4], int32(min(room, len(value))))
-	}
-	return 0, err
+	c.Mem.Write(c.Args[3], value)
+	c.Store(c.Args[4], int32(len(value)))
+	return 0, nil
 }

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 func init() {
@@ -44,7 +45,7 @@ func (e *envelope) open(c *Call, addr uint64) error {
 	if e.header.Name != 0 && int32(e.header.NameLen) < 0 {
 		return abi.EINVAL
 	}
-	if e.header.IovLen > abi.IOV_MAX {
+	if e.header.NameLen = min(e.header.NameLen, abi.SockaddrStorageSize); e.header.IovLen > abi.IOV_MAX {
 		return abi.EMSGSIZE
 	}
 	if e.left, err = c.loadBuffers(e.header.Iov, e.header.IovLen); err == nil {
@@ -75,6 +76,7 @@ type sending struct {
 	rights   []caps.Ticket
 	controls []socket.Control
 	data     []byte
+	faults   bool // as in socket.Send
 }
 
 var sendingState = stateOf[sending]()
@@ -121,8 +123,8 @@ func (s *sending) send(c *Call, flags uint32) (uint64, error) {
 }
 
 func (s *sending) prepare(c *Call) error {
-	if h := &s.header; h.Name != 0 && h.NameLen != 0 {
-		if err := s.to.resolve(c, h.Name, int(h.NameLen)); err != nil {
+	if h := &s.header; h.Name != 0 && (h.NameLen != 0 || table[c.Number].Name == "sendto") {
+		if err := s.to.resolve(c, h.Name, int(int32(h.NameLen))); err != nil {
 			return err
 		}
 	}
@@ -179,7 +181,8 @@ func controlSpace(length int) int { return (length + 7) &^ 7 }
 
 func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 	if !c.Ask.Begun() {
-		if err := s.left.gather(c, &s.data, caps.MaxTransfer); err != nil {
+		err := s.left.gather(c, &s.data, caps.MaxTransfer)
+		if s.faults = err == abi.EFAULT && s.done == 0 && s.left[0].addr < vm.Top; err != nil && !s.faults {
 			return false, err
 		}
 	}
@@ -191,7 +194,7 @@ func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 			}
 		}
 	}
-	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, By: s.by, Rights: s.rights, Controls: s.controls, Continues: s.done > 0, Thread: c.Thread.TID}
+	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, By: s.by, Rights: s.rights, Controls: s.controls, Continues: s.done > 0, Faults: s.faults, Thread: c.Thread.TID}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, s.cap, op)
 	if err != nil {
 		return false, err

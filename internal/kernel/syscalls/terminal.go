@@ -19,7 +19,9 @@ func init() {
 		abi.TCSETS, abi.TCSETSW, abi.TCSETSF, abi.TCGETS2, abi.TCSETS2, abi.TCSETSW2, abi.TCSETSF2,
 		abi.TCGETA, abi.TCSETA, abi.TCSETAW, abi.TCSETAF,
 		abi.TCSBRK, abi.TCSBRKP, abi.TCXONC, abi.TCFLSH, abi.TIOCGWINSZ, abi.TIOCSWINSZ,
-		abi.TIOCSCTTY, abi.TIOCNOTTY, abi.TIOCGPGRP, abi.TIOCSPGRP, abi.TIOCGSID, abi.TIOCGPTN, abi.TIOCSPTLCK)
+		abi.TIOCSCTTY, abi.TIOCNOTTY, abi.TIOCGPGRP, abi.TIOCSPGRP, abi.TIOCGSID, abi.TIOCGPTN, abi.TIOCSPTLCK, abi.TIOCGPTLCK,
+		abi.TIOCEXCL, abi.TIOCNXCL, abi.TIOCGEXCL, abi.TIOCPKT, abi.TIOCGPKT, abi.TIOCSETD, abi.TIOCGETD,
+		abi.TIOCSBRK, abi.TIOCCBRK, abi.TIOCGSOFTCAR, abi.TIOCSSOFTCAR)
 	declareIoctl(ioctlGetModes, abi.TCGETS)
 	declareIoctl(ioctlUnsent, abi.TIOCOUTQ)
 	declareIoctl(ioctlOpenPeer, abi.TIOCGPTPEER)
@@ -153,7 +155,9 @@ func ioctlGetModes(c *Call) (result uint64, err error) {
 func ioctlTerminal(c *Call) (uint64, error) {
 	op := &terminal.Control{Command: uint32(c.Args[1])}
 	if !c.Ask.Begun() {
-		if err := loadTerminalControl(c, op); err != nil {
+		if err := loadTerminalControl(c, op); err == abi.EFAULT {
+			op.Faults = true
+		} else if err != nil {
 			return 0, err
 		}
 	}
@@ -190,7 +194,7 @@ func loadTerminalControl(c *Call, op *terminal.Control) (err error) {
 		return c.Load(c.Args[2], op.Narrow)
 	case abi.TIOCSWINSZ:
 		return c.Load(c.Args[2], &op.Size)
-	case abi.TIOCSPTLCK:
+	case abi.TIOCSPTLCK, abi.TIOCPKT, abi.TIOCSETD, abi.TIOCSSOFTCAR:
 		return c.Load(c.Args[2], &op.Number)
 	case abi.TIOCSPGRP:
 		return loadForeground(c, op)
@@ -210,7 +214,7 @@ func loadForeground(c *Call, op *terminal.Control) (err error) {
 
 func ioctlOpenPeer(c *Call) (uint64, error) {
 	flags := uint32(c.Args[2])
-	opened, err := apply[terminal.Opened](c, terminal.Open{Flags: flags & (abi.O_ACCMODE | abi.O_NONBLOCK)})
+	opened, err := apply[terminal.Opened](c, terminal.Open{Flags: flags & (abi.O_ACCMODE | abi.O_NONBLOCK), Privileged: c.Thread.Capable(abi.CAP_SYS_ADMIN)})
 	if err != nil {
 		return 0, err
 	}
@@ -234,7 +238,7 @@ func (o *openTerminal) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	a, none := opener.Attributes, node.Name{}
-	open := terminal.Open{ID: o.Terminal, Flags: o.Flags, Session: a.Session}
+	open := terminal.Open{ID: o.Terminal, Flags: o.Flags, Session: a.Session, Privileged: a.Credentials.Capable(abi.CAP_SYS_ADMIN)}
 	if o.Flags&abi.O_NOCTTY == 0 && a.Session == o.PID && o.Stat.Rdev != fs.TTYDevice {
 		barred, err := o.takeover.barred(t, a.Terminal)
 		if err != nil {

@@ -17,7 +17,7 @@ func init() {
 }
 
 // wait asks the home. A group of -1 means the caller's.
-func wait(c *Call, child, group proc.PID, options uint32, usage uint64) (proc.Waited, error) {
+func wait(c *Call, child, group proc.PID, options uint32) (proc.Waited, error) {
 	if group == -1 && !c.Ask.Begun() {
 		a, err := c.Attributes()
 		if err != nil {
@@ -27,9 +27,6 @@ func wait(c *Call, child, group proc.PID, options uint32, usage uint64) (proc.Wa
 	}
 	p := c.Thread.Process
 	found, err := node.Do[proc.Waited](c.Task, &c.Ask, p.Home, &proc.Wait{Parent: p.PID, Thread: c.Thread.TID, Child: child, Group: group, Options: options})
-	if found.PID != 0 && err == nil && usage != 0 {
-		c.Store(usage, rusage(proc.Usage{Own: found.Cost.Times(c.Node), Peak: found.Peak}))
-	}
 	c.Changed = found.PID != 0 && options&abi.WNOWAIT == 0
 	return found, err
 }
@@ -48,50 +45,70 @@ func sysWait4(c *Call) (uint64, error) {
 	case pid < -1:
 		group = -pid
 	}
-	found, err := wait(c, child, group, uint32(c.Args[2])|abi.WEXITED, c.Args[3])
+	found, err := wait(c, child, group, uint32(c.Args[2])|abi.WEXITED)
 	if err == nil && found.PID != 0 && c.Args[1] != 0 {
 		c.Mem.Write(c.Args[1], binary.LittleEndian.AppendUint32(nil, uint32(found.Status)))
+	}
+	if err == nil {
+		storeUsage(c, c.Args[3], found)
 	}
 	return uint64(found.PID), err
 }
 
+// sysWaitid fills in a part of the siginfo_t, and does so even if it fails.
 func sysWaitid(c *Call) (uint64, error) {
+	const firstFields, childFields, end = 12, 16, 28
+	found, err := waitByID(c)
+	if errno, failed := err.(abi.Errno); c.Args[2] == 0 || err != nil && (!failed || errno.Restarts()) {
+		return 0, err
+	}
+	info := make([]byte, end)
+	if found.PID != 0 && err == nil {
+		info = c.users().ShowSignal(found.Info()).Bytes()
+	}
+	c.Mem.Write(c.Args[2], info[:firstFields])
+	c.Mem.Write(c.Args[2]+childFields, info[childFields:end])
+	return 0, err
+}
+
+func waitByID(c *Call) (found proc.Waited, err error) {
 	const events = abi.WEXITED | abi.WSTOPPED | abi.WCONTINUED
 	var child, group proc.PID
 	id, options := proc.PID(c.Int(1)), uint32(c.Args[3])
 	switch kind := c.Int(0); {
 	case options&events == 0 || options&^(events|abi.WNOHANG|abi.WNOWAIT|abi.WTHREADS) != 0:
-		return 0, abi.EINVAL
+		return found, abi.EINVAL
 	case kind == abi.P_PID && id > 0:
 		child = id
 	case kind == abi.P_PGID && id > 0:
 		group = id
 	case kind == abi.P_PGID && id == 0:
 		group = -1
-	case kind == abi.P_PIDFD:
+	case kind == abi.P_PIDFD && id >= 0:
 		named, err := namedPID(c, secondAsk(c), c.Int(1), abi.ECHILD)
 		if err != nil {
-			return 0, err
+			return found, err
 		}
 		if err := c.guard(named.Cap); err != nil {
-			return 0, err
+			return found, err
 		}
 		if child = named.PID; named.Nonblocking {
 			options |= abi.WNOHANG
 		}
 	case kind != abi.P_ALL:
-		return 0, abi.EINVAL
+		return found, abi.EINVAL
 	}
-	found, err := wait(c, child, group, options, c.Args[4])
+	found, err = wait(c, child, group, options)
 	if err == nil && found.PID == 0 && c.Args[3]&abi.WNOHANG == 0 {
-		return 0, abi.EAGAIN
+		return found, abi.EAGAIN
+	} else if err == nil {
+		storeUsage(c, c.Args[4], found)
 	}
-	if err == nil && c.Args[2] != 0 {
-		var info abi.SigInfo
-		if found.PID != 0 {
-			info = found.Info()
-		}
-		c.Mem.Write(c.Args[2], c.users().ShowSignal(info).Bytes())
+	return found, err
+}
+
+func storeUsage(c *Call, addr uint64, found proc.Waited) {
+	if found.PID != 0 && addr != 0 {
+		c.Store(addr, rusage(proc.Usage{Own: found.Cost.Times(c.Node), Peak: found.Peak}))
 	}
-	return 0, err
 }

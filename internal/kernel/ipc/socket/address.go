@@ -15,7 +15,10 @@ type Address struct {
 	Path string
 	// Endpoint is what the socket node at Path holds, for the caller to fill in if InTree says so.
 	Endpoint node.Name
+	// Unfound is why the caller could not. That is an error only for a socket that has a use for the address.
+	Unfound abi.Errno
 
+	size   int // as the guest gave it, until the address has been checked
 	ip     ip
 	port   uint16
 	portID uint32 // of netlink
@@ -47,30 +50,53 @@ func (a ip) loopback() ip {
 // InTree reports whether the address is a path in the file tree.
 func (a Address) InTree() bool { return a.Path != "" && a.Path[0] != 0 }
 
-// ParseAddress reads a struct sockaddr.
-func ParseAddress(b []byte) (Address, error) {
-	if len(b) < 2 {
-		return Address{}, abi.EINVAL
-	}
-	a := Address{Family: int(le.Uint16(b))}
-	switch {
-	case a.Family == abi.AF_NETLINK && len(b) >= 8:
+// familySize is that of the first field of every address.
+const familySize = 2
+
+// ParseAddress reads a struct sockaddr. What is wrong with one depends on the socket that it is given to: see check.
+func ParseAddress(given []byte) Address {
+	var b [abi.SockaddrStorageSize]byte
+	a := Address{size: copy(b[:], given), Family: int(le.Uint16(b[:]))}
+	switch a.Family {
+	case abi.AF_NETLINK:
 		a.portID = le.Uint32(b[4:])
-	case a.Family == abi.AF_UNSPEC, a.Family == abi.AF_NETLINK:
-	case a.Family == abi.AF_UNIX && len(b) <= abi.SockaddrUnSize:
-		if a.Path = string(b[2:]); a.InTree() {
+	case abi.AF_UNIX:
+		if a.size > familySize && a.size <= abi.SockaddrUnSize {
+			a.Path = string(given[familySize:])
+		}
+		if a.InTree() {
 			a.Path, _, _ = strings.Cut(a.Path, "\x00")
 		}
-	case a.Family == abi.AF_INET && len(b) >= abi.SockaddrInSize:
+	case abi.AF_INET, abi.AF_UNSPEC: // IPv4 sometimes takes the second for the first
 		a.ip, a.port = any4, binary.BigEndian.Uint16(b[2:])
 		copy(a.ip[12:], b[4:])
-	case a.Family == abi.AF_INET6 && len(b) >= abi.SockaddrIn6Size-4: // the scope may be left off
+	case abi.AF_INET6:
 		a.ip, a.port = ip(b[8:]), binary.BigEndian.Uint16(b[2:])
-	case a.Family == abi.AF_UNIX || a.Family == abi.AF_INET || a.Family == abi.AF_INET6:
-		return a, abi.EINVAL
-	default:
-		return a, abi.EAFNOSUPPORT
 	}
+	return a
+}
+
+// unspecified reports whether a guest has given AF_UNSPEC.
+func (a Address) unspecified() bool { return a.size >= familySize && a.Family == abi.AF_UNSPEC }
+
+// check refuses what a guest has given, unless it is a whole address of a family.
+func (a Address) check(family int) (Address, error) {
+	least := familySize
+	switch family {
+	case abi.AF_INET:
+		least = abi.SockaddrInSize
+	case abi.AF_INET6:
+		least = abi.SockaddrIn6Size - 4 // the scope may be left off
+	}
+	switch {
+	case a.size < least, family == abi.AF_UNIX && a.size > abi.SockaddrUnSize, a.Family != family && least == familySize:
+		return a, abi.EINVAL
+	case a.Family != family:
+		return a, abi.EAFNOSUPPORT
+	case a.Unfound != 0:
+		return a, a.Unfound
+	}
+	a.size = 0
 	return a, nil
 }
 
@@ -103,16 +129,21 @@ func (a Address) seenBy(family int) Address {
 
 // destination checks an address that s is to reach, and makes it definite.
 func (s *socket) destination(to Address) (Address, error) {
-	switch {
-	case s.netlink():
+	if s.netlink() {
 		return to, abi.EOPNOTSUPP
+	}
+	family := s.family
+	if s.udp() && to.Family == abi.AF_INET {
+		family = abi.AF_INET
+	}
+	to, err := to.check(family)
+	switch {
+	case err != nil:
+		return to, err
+	case s.unix() && to.Path == "":
+		return to, abi.EINVAL
 	case s.unix():
-		if to.Family != abi.AF_UNIX || to.Path == "" {
-			return to, abi.EINVAL
-		}
 		return to, nil
-	case to.Family != s.family && (to.Family != abi.AF_INET || s.kind != abi.SOCK_DGRAM):
-		return to, abi.EAFNOSUPPORT
 	case !to.ip.local() && s.routeTo(to) < 0, to.ip.is4() && s.only6(), to.ip == broadcast4 && !s.datagram():
 		return to, abi.ENETUNREACH
 	case to.ip == broadcast4 && !s.options.on(broadcast):

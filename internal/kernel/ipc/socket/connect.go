@@ -23,7 +23,7 @@ const (
 // Bind is the Operation of bind. For a path, the caller has made the node.
 type Bind struct {
 	Address Address
-	// Dry only checks that the socket could be bound, which comes before making a node.
+	// Dry only checks that the socket could be bound, which comes before making a node. It fails with EISCONN if that has a name.
 	Dry bool
 	By  *cred.Credentials
 
@@ -33,15 +33,25 @@ type Bind struct {
 // Apply implements caps.Operation.
 func (op *Bind) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s, err := of(d, 0)
-	switch a := op.Address; {
+	if err != nil {
+		return nil, err
+	}
+	a := op.Address
+	if s.family == abi.AF_INET && a.unspecified() && a.ip == any4 {
+		a.Family = abi.AF_INET
+	}
+	named := s.bound && !op.binder.ask.Begun() || !s.bound && (s.own.Path != "" || !s.unix() && s.connected) // one that was accepted has its listener's
+	switch a, err = a.check(s.family); {
 	case err != nil:
 		return nil, err
-	case a.Family != s.family && s.family == abi.AF_INET:
-		return nil, abi.EAFNOSUPPORT
-	case a.Family != s.family, !s.unix() && s.connected && !s.bound, op.Dry && s.bound:
-		return nil, abi.EINVAL
-	case !a.ip.local():
+	case named && op.Dry:
+		return nil, abi.EISCONN
+	case named && s.unix() && a.Path == "":
+		return nil, nil
+	case !a.ip.local() && !s.options.on(freeBind):
 		return nil, abi.EADDRNOTAVAIL
+	case named && !s.bound:
+		return nil, abi.EINVAL
 	case op.Dry:
 		return nil, nil
 	case s.netlink():
@@ -50,7 +60,7 @@ func (op *Bind) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case a.port != 0 && a.port < firstUnprivilegedPort && !op.By.CapableIn(s.owner(), abi.CAP_NET_BIND_SERVICE):
 		return nil, abi.EACCES
 	}
-	return nil, op.binder.bind(t, s, op.Address, false)
+	return nil, op.binder.bind(t, s, a, false)
 }
 
 // Listen is the Operation of listen.
@@ -101,15 +111,12 @@ func (s *socket) stopListening(n *node.Node, closing *caps.Closing) {
 	s.activity.Changed()
 }
 
-// resign stops a listener that stays open.
+// resign stops a TCP listener that stays open.
 func (s *socket) resign(t *node.Task, amend *node.Ask) error {
 	closing := new(caps.Closing)
 	s.stopListening(t.Node, closing)
 	t.Node.Spawn(closing)
-	if s.tcp() {
-		s.reopen()
-	}
-	if s.reuses && s.tcp() {
+	if s.reopen(); s.reuses {
 		return s.amend(t, amend, false)
 	}
 	return nil
@@ -146,7 +153,7 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if op.To.Family == abi.AF_UNSPEC && (s.datagram() || s.tcp()) {
+	if op.To.unspecified() && (s.datagram() || s.tcp()) {
 		return nil, op.dissolve(t, s)
 	}
 	if s.stranded && !op.begun && !op.following {
@@ -235,23 +242,47 @@ func (s *socket) breakOff(n *node.Node) {
 	}
 }
 
-func (op *Connect) begin(t *node.Task, s *socket) (err error) {
+func (op *Connect) begin(t *node.Task, s *socket) error {
 	switch {
+	case op.To.size < familySize:
+		return abi.EINVAL
+	case s.udp(): // it has a port from now on, whatever comes of the call
+		if err := op.binder.ensure(t, s); err != nil {
+			return err
+		}
 	case s.datagram():
-	case s.connected, s.listening && s.tcp():
+	case s.unix() && (s.connected || s.listening), op.find.Begun():
+		return op.refuse(t, s)
+	case s.connected, s.listening:
 		return abi.EISCONN
 	case s.connecting:
 		return abi.EALREADY
-	case s.listening:
-		return abi.EINVAL
 	}
-	if op.To, err = s.reach(t, op.To); err == nil {
-		op.begun, s.connecting = true, !s.datagram()
+	to, err := s.reach(t, op.To)
+	if err == nil {
+		op.To, op.begun, s.connecting = to, true, !s.datagram()
 		if s.connecting {
 			s.failure = 0
 		}
 	}
 	return err
+}
+
+// refuse is for a unix socket that is not free to connect. Linux says so only if a listener is there.
+func (op *Connect) refuse(t *node.Task, s *socket) error {
+	to, err := s.destination(op.To)
+	if err != nil {
+		return err
+	}
+	switch listener, err := s.find(t, &op.find, to); {
+	case err != nil:
+		return err
+	case !listener.listening:
+		return abi.ECONNREFUSED
+	case s.connected:
+		return abi.EISCONN
+	}
+	return abi.EINVAL
 }
 
 // aim connects a datagram socket. UDP names an address, and a unix socket the very socket there.
@@ -263,6 +294,9 @@ func (op *Connect) aim(t *node.Task, s *socket) error {
 		other, err := s.find(t, &op.find, op.To)
 		if err != nil {
 			return err
+		}
+		if other.peer != (node.Name{}) && other.peer != s.name {
+			return abi.EPERM
 		}
 		s.peer, op.To = other.socket, other.own
 	}
@@ -331,7 +365,7 @@ type knock struct {
 func (k *knock) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node).sockets[k.listener]
 	switch {
-	case s == nil || !s.listening:
+	case s == nil || !s.welcoming():
 		return nil, abi.ECONNREFUSED
 	case len(s.arrivals) > s.backlog:
 		return nil, k.patience.wait(t, s)
@@ -361,7 +395,7 @@ func (op *Accept) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, err
 	case s.datagram():
 		return nil, abi.EOPNOTSUPP
-	case !s.listening:
+	case !s.listening, len(s.arrivals) == 0 && !s.welcoming() && d.Flags&abi.O_NONBLOCK == 0:
 		return nil, abi.EINVAL
 	case len(s.arrivals) == 0:
 		op.patience.begin(s, d.Flags&abi.O_NONBLOCK != 0, receiveTimeout)

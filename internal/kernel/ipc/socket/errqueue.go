@@ -21,12 +21,15 @@ type bounce struct {
 
 // refused is for a datagram that has found no socket.
 func (s *socket) refused(n *node.Node, to Address, data []byte) {
+	if s.connected && s.peerAddress != to { // ICMP finds no such socket
+		return
+	}
 	v := versionOf(to)
 	wanted := s.options.on(v.wantErrors)
 	if wanted && len(s.bounces) < mostBounces && ipc.Spare(n) == nil {
 		s.bounces = append(s.bounces, bounce{to, slices.Clone(data[:min(len(data), v.quoted)])})
 	}
-	if wanted || s.connected && s.peerAddress == to {
+	if wanted || s.connected {
 		s.failure = abi.ECONNREFUSED
 		s.activity.Onsets.Note(n, abi.POLLIN)
 		s.activity.Changed()

@@ -1,19 +1,25 @@
 package socket
 
-import "rookery/internal/abi"
+import (
+	"slices"
 
-// A UDP datagram carries two fields of its IP header. The sender sets them by options or, for one datagram, by control
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+)
+
+// A UDP datagram carries some fields of its IP header. The sender sets them by options or, for one datagram, by control
 // messages, and the receiver gets them as control messages if it has asked for them.
 
-// An ipVersion has the options and control messages for the two fields.
+// An ipVersion has the options and control messages for those fields.
 type ipVersion struct {
 	hops, wantHops, hopsMessage Option
 	class, wantClass            Option // class is its control message too
 	classSize                   int
 	wantErrors                  Option // and its control message
 	// unreachable is the origin, type and code of ICMP's complaint of a closed port, and quoted how much of the datagram that has.
-	unreachable [4]byte
-	quoted      int
+	unreachable                 [4]byte
+	quoted                      int
+	wantAddress, addressMessage Option
 }
 
 var (
@@ -21,11 +27,13 @@ var (
 		Option{abi.IPPROTO_IP, abi.IP_TTL}, Option{abi.IPPROTO_IP, abi.IP_RECVTTL}, Option{abi.IPPROTO_IP, abi.IP_TTL},
 		Option{abi.IPPROTO_IP, abi.IP_TOS}, Option{abi.IPPROTO_IP, abi.IP_RECVTOS}, 1,
 		Option{abi.IPPROTO_IP, abi.IP_RECVERR}, [4]byte{2, 3, 3}, 520,
+		Option{abi.IPPROTO_IP, abi.IP_PKTINFO}, Option{abi.IPPROTO_IP, abi.IP_PKTINFO},
 	}
 	ipv6 = ipVersion{
 		Option{abi.IPPROTO_IPV6, abi.IPV6_UNICAST_HOPS}, Option{abi.IPPROTO_IPV6, abi.IPV6_RECVHOPLIMIT}, Option{abi.IPPROTO_IPV6, abi.IPV6_HOPLIMIT},
 		Option{abi.IPPROTO_IPV6, abi.IPV6_TCLASS}, Option{abi.IPPROTO_IPV6, abi.IPV6_RECVTCLASS}, 4,
 		Option{abi.IPPROTO_IPV6, abi.IPV6_RECVERR}, [4]byte{3, 1, 4}, 1184,
+		Option{abi.IPPROTO_IPV6, abi.IPV6_RECVPKTINFO}, Option{abi.IPPROTO_IPV6, abi.IPV6_PKTINFO},
 	}
 )
 
@@ -42,13 +50,21 @@ type Control struct {
 	Body []byte
 }
 
-type ipHeader struct{ hops, class uint8 }
+type ipHeader struct {
+	hops, class uint8
+	from, to    ip // from is zero unless a control message has chosen it
+}
 
 // headerFor returns the header of a datagram to an address.
 func (s *socket) headerFor(to Address, controls []Control) (ipHeader, error) {
 	v := versionOf(to)
-	h := ipHeader{uint8(s.options.number(v.hops)), uint8(s.options.number(v.class))}
+	h := ipHeader{hops: uint8(s.options.number(v.hops)), class: uint8(s.options.number(v.class)), to: to.ip}
 	for _, c := range controls {
+		if c.Kind == v.addressMessage {
+			if err := h.chooseSource(c.Body); err != nil {
+				return h, err
+			}
+		}
 		if c.Kind != v.hopsMessage && c.Kind != v.class {
 			continue
 		}
@@ -74,17 +90,51 @@ func (s *socket) headerFor(to Address, controls []Control) (ipHeader, error) {
 	return h, nil
 }
 
-// controlsFor returns what the socket has asked to be told of a datagram's header.
+// chooseSource reads a struct in_pktinfo or in6_pktinfo.
+func (h *ipHeader) chooseSource(info []byte) error {
+	const size4, size6 = 12, 20
+	from := any4
+	switch {
+	case h.to.is4() && len(info) == size4:
+		copy(from[12:], info[4:])
+	case !h.to.is4() && len(info) >= size6:
+		from = ip(info)
+	default:
+		return abi.EINVAL
+	}
+	if !from.local() {
+		return abi.EINVAL
+	} else if !from.wildcard() {
+		h.from = from
+	}
+	return nil
+}
+
+// controlsFor returns what the socket has asked to be told of a message.
 func (s *socket) controlsFor(m message) (controls []Control) {
-	if s.options == nil || !s.datagram() || s.unix() || s.netlink() {
+	if s.options == nil || s.kind == abi.SOCK_STREAM {
 		return nil
 	}
-	v := versionOf(m.from)
-	if s.options.on(v.wantHops) {
-		controls = append(controls, Control{v.hopsMessage, word(int(m.header.hops))})
+	add := func(wanted, kind Option, body []byte) {
+		if s.options.on(wanted) {
+			controls = append(controls, Control{kind, body})
+		}
 	}
-	if s.options.on(v.wantClass) {
-		controls = append(controls, Control{v.class, word(int(m.header.class))[:v.classSize]})
+	date := func(unit int64) []byte {
+		return le.AppendUint64(le.AppendUint64(nil, uint64(m.date/node.Second)), uint64(m.date%node.Second/unit))
 	}
+	add(timestamp, timestamp, date(node.Microsecond))
+	add(fineTimestamp, fineTimestamp, date(1))
+	add(netlinkGroup, netlinkGroup, word(0))
+	if !s.udp() {
+		return controls
+	}
+	v, to := versionOf(m.from), m.header.to
+	add(ipv6.wantAddress, ipv6.addressMessage, slices.Concat(to[:], word(InterfaceIndex)))
+	if v == &ipv4 {
+		add(v.wantAddress, v.addressMessage, slices.Concat(word(InterfaceIndex), to[12:], to[12:]))
+	}
+	add(v.wantHops, v.hopsMessage, word(int(m.header.hops)))
+	add(v.wantClass, v.class, word(int(m.header.class))[:v.classSize])
 	return controls
 }

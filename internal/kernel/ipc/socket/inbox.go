@@ -39,6 +39,7 @@ type message struct {
 	from    Address
 	by      Identity
 	header  ipHeader // of UDP
+	date    int64    // when it came, unless it is a part of a stream
 	rights  []caps.Ticket
 	urgency urgency
 	peeked  bool      // with SO_PEEK_OFF, which shows an empty datagram once
@@ -118,7 +119,9 @@ func (s *socket) enqueue(n *node.Node, m message, data []byte) {
 		}
 	}
 	in.data.Put(n, data)
-	m.length = len(data)
+	if m.length = len(data); s.kind != abi.SOCK_STREAM {
+		m.date = n.Date()
+	}
 	if last := len(in.messages) - 1; s.kind == abi.SOCK_STREAM && last >= 0 && continues(in.messages[last], m) {
 		in.messages[last].length += m.length
 	} else {
@@ -136,7 +139,7 @@ func (s *socket) Activity() *ipc.Activity { return &s.activity }
 func (s *socket) Rewind(n *node.Node, data []byte) {
 	s.inbox.data.PutFirst(n, data)
 	s.inbox.peekAt += len(data)
-	s.inbox.messages = slices.Insert(s.inbox.messages, 0, message{length: len(data), from: s.peerAddress, by: s.peerIdentity})
+	s.inbox.messages = slices.Insert(s.inbox.messages, 0, message{length: len(data), from: s.peerAddress, by: Identity{PID: s.peerIdentity.PID, Owner: s.peerIdentity.Owner}})
 	s.activity.Arrived()
 }
 

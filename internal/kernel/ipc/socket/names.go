@@ -173,11 +173,11 @@ type find struct {
 }
 
 type found struct {
-	socket    node.Name
-	own       Address
-	listening bool
-	identity  Identity
-	options   options
+	socket, peer node.Name
+	own          Address
+	listening    bool
+	identity     Identity
+	options      options
 }
 
 func (s *socket) find(t *node.Task, ask *node.Ask, to Address) (found, error) {
@@ -205,7 +205,7 @@ func (f *find) Serve(t *node.Task) (any, error) {
 		if s == nil || f.network != nil && !s.network.Includes(*f.network) {
 			continue
 		}
-		this := found{s.name, s.own, s.listening, s.identity, s.options.clone()}
+		this := found{s.name, s.peer, s.own, s.welcoming(), s.identity, s.options.clone()}
 		switch udp := s.datagram() && !s.unix(); {
 		case udp && s.connected && s.peerAddress == f.from.seenBy(s.family), !udp && (s.listening || s.datagram() || len(f.candidates) == 1):
 			return this, nil

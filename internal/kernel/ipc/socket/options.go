@@ -1,10 +1,10 @@
 package socket
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -13,7 +13,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*SetOption)(nil), GetOption{}) }
+func init() { codec.Register((*SetOption)(nil)) }
 
 // An Option is a level and a name, as setsockopt takes them.
 type Option struct{ Level, Name int }
@@ -34,6 +34,13 @@ var (
 	noDelay         = Option{abi.IPPROTO_TCP, abi.TCP_NODELAY}
 	only6           = Option{abi.IPPROTO_IPV6, abi.IPV6_V6ONLY}
 	maxSegment      = Option{abi.IPPROTO_TCP, abi.TCP_MAXSEG}
+	receiveLowWater = Option{abi.SOL_SOCKET, abi.SO_RCVLOWAT}
+	timestamp       = Option{abi.SOL_SOCKET, abi.SO_TIMESTAMP}
+	fineTimestamp   = Option{abi.SOL_SOCKET, abi.SO_TIMESTAMPNS}
+	mark            = Option{abi.SOL_SOCKET, abi.SO_MARK}
+	freeBind        = Option{abi.IPPROTO_IP, abi.IP_FREEBIND}
+	congestion      = Option{abi.IPPROTO_TCP, abi.TCP_CONGESTION}
+	netlinkGroup    = Option{abi.SOL_NETLINK, abi.NETLINK_PKTINFO}
 	multicastHops   = Option{abi.IPPROTO_IPV6, abi.IPV6_MULTICAST_HOPS}
 )
 
@@ -53,36 +60,56 @@ var defaults = map[Option][]byte{
 	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize), tcpCork: word(0), noDelay: word(0), peekOffset: word(-1),
 	ipv4.wantHops: word(0), ipv4.wantClass: word(0), ipv6.wantHops: word(0), ipv6.wantClass: word(0),
 	ipv4.hops: word(64), ipv4.class: word(0), ipv6.hops: word(64), ipv6.class: word(0), ipv4.wantErrors: word(0), ipv6.wantErrors: word(0),
+	ipv4.wantAddress: word(0), ipv6.wantAddress: word(0), timestamp: word(0), fineTimestamp: word(0), netlinkGroup: word(0),
+	receiveLowWater: word(1), freeBind: word(0),
 
-	{abi.SOL_SOCKET, abi.SO_DEBUG}:          word(0),
-	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:      word(0),
-	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:      word(0),
-	{abi.SOL_SOCKET, abi.SO_PRIORITY}:       word(0),
-	maxSegment:                              word(536),
-	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:     word(7200),
-	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:    word(75),
-	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:      word(9),
-	{abi.IPPROTO_TCP, abi.TCP_QUICKACK}:     word(1),
-	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}: word(0),
-	multicastHops:                           word(1),
+	{abi.SOL_SOCKET, abi.SO_DEBUG}:            word(0),
+	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:        word(0),
+	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:        word(0),
+	{abi.SOL_SOCKET, abi.SO_PRIORITY}:         word(0),
+	maxSegment:                                word(536),
+	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:       word(7200),
+	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:      word(75),
+	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:        word(9),
+	{abi.IPPROTO_TCP, abi.TCP_QUICKACK}:       word(1),
+	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:   word(0),
+	multicastHops:                             word(1),
+	mark:                                      word(0),
+	congestion:                                congestionName("cubic"),
+	{abi.IPPROTO_IP, abi.IP_MTU_DISCOVER}:     word(1),
+	{abi.IPPROTO_IPV6, abi.IPV6_MTU_DISCOVER}: word(1),
+	{abi.IPPROTO_TCP, abi.TCP_SYNCNT}:         word(6),
+	{abi.IPPROTO_TCP, abi.TCP_DEFER_ACCEPT}:   word(0),
+	{abi.IPPROTO_TCP, abi.TCP_FASTOPEN}:       word(0),
+	{abi.IPPROTO_TCP, abi.TCP_NOTSENT_LOWAT}:  word(0),
 }
 
 // flags are the options that are on or off, and so read back as 1 or 0.
 var flags = []Option{
 	reuseAddress, reusePort, passCredentials, only6, urgentInline, broadcast, tcpCork, noDelay, linger,
 	ipv4.wantHops, ipv4.wantClass, ipv6.wantHops, ipv6.wantClass, ipv4.wantErrors, ipv6.wantErrors,
+	ipv4.wantAddress, ipv6.wantAddress, timestamp, fineTimestamp, netlinkGroup, freeBind,
 	{abi.SOL_SOCKET, abi.SO_DEBUG}, {abi.SOL_SOCKET, abi.SO_DONTROUTE}, {abi.SOL_SOCKET, abi.SO_KEEPALIVE}, {abi.IPPROTO_TCP, abi.TCP_QUICKACK},
 }
 
 // ranges has the least and the greatest that Linux takes for some options.
 var ranges = map[Option][2]int32{
-	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:     {1, math.MaxInt16},
-	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:    {1, math.MaxInt16},
-	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:      {1, math.MaxInt8},
-	maxSegment:                              {0, math.MaxInt16},
-	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}: {0, math.MaxInt32},
-	multicastHops:                           {-1, math.MaxUint8},
+	{abi.IPPROTO_IP, abi.IP_MTU_DISCOVER}:     {0, 5},
+	{abi.IPPROTO_IPV6, abi.IPV6_MTU_DISCOVER}: {0, 5},
+	{abi.IPPROTO_TCP, abi.TCP_SYNCNT}:         {1, math.MaxInt8},
+	{abi.IPPROTO_TCP, abi.TCP_FASTOPEN}:       {0, math.MaxInt32},
+	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:       {1, math.MaxInt16},
+	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:      {1, math.MaxInt16},
+	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:        {1, math.MaxInt8},
+	maxSegment:                                {0, math.MaxInt16},
+	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:   {0, math.MaxInt32},
+	multicastHops:                             {-1, math.MaxUint8},
 }
+
+// forced has the options that need CAP_NET_ADMIN, each with the one that it sets.
+var forced = map[Option]Option{{abi.SOL_SOCKET, abi.SO_SNDBUFFORCE}: sendBuffer, {abi.SOL_SOCKET, abi.SO_RCVBUFFORCE}: receiveBuffer, mark: mark}
+
+func congestionName(name string) []byte { return append([]byte(name), make([]byte, 16-len(name))...) }
 
 func word(v int) []byte { return le.AppendUint32(nil, uint32(v)) }
 
@@ -116,6 +143,10 @@ func (s *socket) hasLevel(level int) error {
 		return nil
 	case s.unix():
 		return abi.EOPNOTSUPP
+	case s.netlink():
+		if level == abi.SOL_NETLINK {
+			return nil
+		}
 	case level == abi.IPPROTO_IP, level == protocolOf(s.family, s.kind), level == abi.IPPROTO_IPV6 && s.family == abi.AF_INET6:
 		return nil
 	}
@@ -126,6 +157,9 @@ func (s *socket) hasLevel(level int) error {
 type SetOption struct {
 	Option Option
 	Value  []byte
+	// Faults says that the value is at a bad address.
+	Faults bool
+	By     *cred.Credentials
 
 	amend node.Ask
 }
@@ -139,22 +173,14 @@ func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err == nil {
 		err = s.hasLevel(op.Option.Level)
 	}
-	size := len(defaults[op.Option])
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case size == 0, op.Option == multicastHops && s.kind == abi.SOCK_STREAM:
-		return nil, abi.ENOPROTOOPT
-	case len(op.Value) < size, op.Option == only6 && s.bound:
-		return nil, abi.EINVAL
 	}
-	value := op.Value[:size]
+	value, err := op.checked(s)
+	if err != nil {
+		return nil, err
+	}
 	number := int32(le.Uint32(value))
-	if allowed, bounded := ranges[op.Option]; bounded && (number < allowed[0] || number > allowed[1]) {
-		return nil, abi.EINVAL
-	} else if number != 0 && slices.Contains(flags, op.Option) {
-		value = append(word(1), value[4:]...)
-	}
 	switch op.Option {
 	case sendBuffer, receiveBuffer:
 		value = word(max(2*min(int(le.Uint32(value)), bufferSize), leastBuffer[op.Option]))
@@ -168,6 +194,19 @@ func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case ipv4.wantErrors, ipv6.wantErrors:
 		if number == 0 {
 			s.bounces = nil
+		}
+	case receiveLowWater:
+		if err := s.ahead.Settle(t); err != nil {
+			return nil, err
+		}
+		value = word(max(1, int(min(uint32(number), math.MaxInt32))))
+		s.activity.Wake()
+	case timestamp, fineTimestamp: // each ends the other
+		delete(s.options, timestamp)
+		delete(s.options, fineTimestamp)
+	case linger:
+		if number == 0 { // the time stays
+			value = append(word(0), s.options.get(linger)[4:]...)
 		}
 	case maxSegment:
 		if number != 0 && number < leastSegment {
@@ -207,69 +246,50 @@ func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	return nil, nil
 }
 
+// checked returns the value in the form in which it is kept, or the error that Linux finds first.
+func (op *SetOption) checked(s *socket) ([]byte, error) {
+	value, level := op.Value, op.Option.Level
+	switch {
+	case op.Option == congestion && len(value) > 0 && !op.Faults:
+		if name, _, _ := strings.Cut(string(value), "\x00"); name == "cubic" || name == "reno" {
+			return congestionName(name), nil
+		}
+		return nil, abi.ENOENT
+	case len(value) < 4 && (level == abi.SOL_SOCKET || level == abi.IPPROTO_TCP):
+		return nil, abi.EINVAL
+	case op.Faults:
+		return nil, abi.EFAULT
+	case len(value) < 4 && level == abi.IPPROTO_IP && (len(value) > 0 || op.Option != ipv4.hops && op.Option != freeBind): // a byte will do, or nothing
+		value = word(int(append(slices.Clip(value), 0)[0]))
+	}
+	if plain, privileged := forced[op.Option]; privileged {
+		if !op.By.CapableIn(s.owner(), abi.CAP_NET_ADMIN) {
+			return nil, abi.EPERM
+		}
+		op.Option = plain
+	}
+	size := len(defaults[op.Option])
+	switch {
+	case size == 0, op.Option == multicastHops && s.kind == abi.SOCK_STREAM:
+		return nil, abi.ENOPROTOOPT
+	case len(value) < size, op.Option == only6 && s.own.port != 0:
+		return nil, abi.EINVAL
+	}
+	number := int32(le.Uint32(value))
+	if allowed, bounded := ranges[op.Option]; bounded && (number < allowed[0] || number > allowed[1]) {
+		return nil, abi.EINVAL
+	} else if number != 0 && slices.Contains(flags, op.Option) {
+		return append(word(1), value[4:size]...), nil
+	}
+	return value[:size], nil
+}
+
 // told waits for the port's home. The option is set whatever that says.
 func (op *SetOption) told(t *node.Task) error {
 	if op.amend.Do(t, 0, nil) == node.ErrWait {
 		return node.ErrWait
 	}
 	return nil
-}
-
-// GetOption is the Operation of getsockopt. Its answer is the value, a []byte.
-type GetOption struct{ Option Option }
-
-// Apply implements caps.Operation.
-func (op GetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
-	s, err := of(d, 0)
-	if err == nil {
-		err = s.hasLevel(op.Option.Level)
-	}
-	if err == abi.ENOPROTOOPT && s.family == abi.AF_INET { // IPv4 has another word for it here than in setsockopt
-		err = abi.EOPNOTSUPP
-	}
-	if err != nil {
-		return nil, err
-	}
-	if op.Option == peekOffset && s.hasPeekOffset() {
-		err := s.ahead.Settle(t)
-		return word(max(0, s.inbox.peekAt)), err
-	}
-	if value := s.options.get(op.Option); value != nil {
-		return value, nil
-	}
-	if op.Option.Level != abi.SOL_SOCKET {
-		return nil, abi.ENOPROTOOPT
-	}
-	return s.fact(op.Option.Name)
-}
-
-// fact returns an option that cannot be set.
-func (s *socket) fact(name int) (any, error) {
-	switch name {
-	case abi.SO_TYPE:
-		return word(s.kind), nil
-	case abi.SO_DOMAIN:
-		return word(s.family), nil
-	case abi.SO_PROTOCOL:
-		return word(cmp.Or(s.netlinkProtocol, protocolOf(s.family, s.kind))), nil
-	case abi.SO_ACCEPTCONN:
-		if s.listening {
-			return word(1), nil
-		}
-		return word(0), nil
-	case abi.SO_ERROR:
-		failure := s.failure
-		s.failure = 0
-		return word(int(failure)), nil
-	case abi.SO_PEERCRED:
-		if !s.unix() || !s.connected && !s.listening {
-			return Identity{Owner: cred.Owner{UID: cred.NoID, GID: cred.NoID}}.Bytes(), nil
-		} else if s.listening {
-			return s.identity.Bytes(), nil
-		}
-		return s.peerIdentity.Bytes(), nil
-	}
-	return nil, abi.ENOPROTOOPT
 }
 
 // patience is how long one call may wait. It can travel with a request.

@@ -73,6 +73,10 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		return Received{}, err
 	}
 	switch {
+	case s.unix() && s.kind == abi.SOCK_STREAM && !s.connected:
+		return Received{}, abi.EINVAL
+	case s.kind == abi.SOCK_SEQPACKET && !s.connected:
+		return Received{}, abi.ENOTCONN
 	case op.FailureFirst && s.failure != 0 && !op.patience.begun && op.Flags&abi.MSG_ERRQUEUE == 0:
 		return Received{}, s.takeFailure()
 	case op.Flags&abi.MSG_ERRQUEUE != 0 && !s.unix() && !s.netlink():
@@ -100,7 +104,7 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 	case s.failure != 0 && s.kind != abi.SOCK_STREAM:
 		return Received{}, s.takeFailure()
 	case len(s.inbox.messages) > at.message:
-		if op.peeksForMore(s, at) && op.patience.wait(t, s) == node.ErrWait {
+		if op.wantsMore(s, at) && op.patience.wait(t, s) == node.ErrWait {
 			return Received{}, node.ErrWait
 		}
 		return op.take(t.Node, s, at), nil
@@ -110,8 +114,6 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		return Received{}, s.takeFailure()
 	case s.readShut && !(s.datagram() && nonblocking):
 		return Received{}, nil
-	case s.unix() && s.kind == abi.SOCK_STREAM && !s.connected:
-		return Received{}, abi.EINVAL
 	case !s.datagram() && !s.connected:
 		return Received{}, abi.ENOTCONN
 	}
@@ -136,10 +138,14 @@ func (op KeepFailure) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	return nil, err
 }
 
-// peeksForMore is MSG_WAITALL for a peek, which cannot be made in pieces. Only TCP has that.
-func (op *Receive) peeksForMore(s *socket, at place) bool {
+// wantsMore is SO_RCVLOWAT, and MSG_WAITALL for a peek, which cannot be made in pieces. Only TCP has that.
+func (op *Receive) wantsMore(s *socket, at place) bool {
 	const both = abi.MSG_PEEK | abi.MSG_WAITALL
-	return op.Flags&both == both && s.tcp() && s.inbox.data.Len()-at.offset < op.Size && !s.readShut && !s.inbox.urgent && s.room() > 0
+	least := min(op.Size, s.options.number(receiveLowWater))
+	if op.Flags&both == both && s.tcp() {
+		least = op.Size
+	}
+	return s.kind == abi.SOCK_STREAM && least > 1 && s.inbox.data.Len()-at.offset < least && !s.readShut && !s.inbox.urgent && s.room() > 0
 }
 
 // take leaves the inbox as it is if it begins with hidden marks.
@@ -236,7 +242,7 @@ func (s *socket) Lendable() []byte {
 
 // Front implements caps.Flow.
 func (s *socket) Front() []byte {
-	if in := &s.inbox; s.unix() && s.kind == abi.SOCK_STREAM && len(in.messages) > 0 && in.messages[0].plain() && s.activity.Held() == 0 {
+	if in := &s.inbox; s.unix() && s.kind == abi.SOCK_STREAM && len(in.messages) > 0 && in.messages[0].plain() && s.activity.Held() == 0 && s.options[receiveLowWater] == nil {
 		return in.data.Bytes()[:in.messages[0].length]
 	}
 	return nil

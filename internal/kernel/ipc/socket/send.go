@@ -1,6 +1,8 @@
 package socket
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
@@ -32,6 +34,8 @@ type Send struct {
 	Controls []Control
 	// Continues is as in caps.Call.
 	Continues bool
+	// Faults says that a bad address follows Bytes. Nothing is sent, and the error is EFAULT unless Linux would have found another first.
+	Faults bool
 	// Thread is the caller's id, if that is known.
 	Thread int32
 
@@ -81,11 +85,45 @@ func (s *socket) WriteEmpty(t *node.Task, c *caps.Call) error {
 	return err
 }
 
+// WriteUnseen implements caps.Blind.
+func (s *socket) WriteUnseen(int) (int, error) {
+	if s.writeShut && s.kind == abi.SOCK_STREAM {
+		return 0, abi.EPIPE
+	}
+	return 0, abi.EFAULT
+}
+
 func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
+	if s.udp() { // it has a port from now on, whatever comes of the call
+		if err := op.binder.ensure(t, s); err != nil {
+			return 0, err
+		}
+	}
+	if op.To != nil && (s.unix() && op.To.size == 0 || s.family == abi.AF_INET6 && op.To.unspecified()) {
+		op.To = nil
+	}
+	count, err := op.transmit(t, s, status)
+	if err == nil && !s.unix() { // only a unix socket carries them
+		caps.Discard(t.Node, op.Rights)
+	}
+	return count, err
+}
+
+// carried returns the descriptors that go with the message.
+func (op *Send) carried(s *socket) []caps.Ticket {
+	if s.unix() {
+		return op.Rights
+	}
+	return nil
+}
+
+func (op *Send) transmit(t *node.Task, s *socket, status uint32) (int, error) {
 	switch s.unused = false; {
 	case op.urgent() && (s.kind != abi.SOCK_STREAM || s.unix() && len(op.Bytes) == 0):
 		return 0, abi.EOPNOTSUPP
-	case len(op.Rights) > 0 && !s.unix():
+	case op.Faults && s.netlink():
+		return 0, abi.EFAULT
+	case len(op.Rights) > 0 && s.netlink():
 		return 0, abi.EINVAL
 	case s.kind != abi.SOCK_STREAM && len(op.Bytes) > bufferSize, s.datagram() && !s.unix() && len(op.Bytes) > maxUDP:
 		return 0, abi.EMSGSIZE
@@ -113,6 +151,8 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 	switch {
 	case s.retrying:
 		return op.patience.wait(t, s)
+	case s.unix() && op.To != nil && s.kind == abi.SOCK_STREAM && !s.connected:
+		return abi.EOPNOTSUPP
 	case s.unix() && !s.connected:
 		return abi.ENOTCONN
 	case s.unix() && op.To != nil && s.kind == abi.SOCK_STREAM:
@@ -125,8 +165,10 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		return ErrShut
 	case s.writeShut || !s.connected:
 		return abi.EPIPE
+	case op.Faults:
+		return abi.EFAULT
 	case s.kind == abi.SOCK_STREAM && len(op.Bytes) == 0:
-		for _, ticket := range op.Rights {
+		for _, ticket := range op.carried(s) {
 			ticket.Drop(t.Node)
 		}
 		return nil
@@ -162,7 +204,10 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		return err
 	}
 	other.ahead.Wrote(t.Node, other.inbox.data.Len() == len(data))
-	if op.sent, op.Rights = op.sent+len(data), nil; op.sent < len(op.Bytes) {
+	if s.unix() {
+		op.Rights = nil
+	}
+	if op.sent += len(data); op.sent < len(op.Bytes) {
 		return op.patience.wait(t, s)
 	}
 	return nil
@@ -172,7 +217,7 @@ func (op *Send) urgent() bool { return op.Flags&abi.MSG_OOB != 0 }
 
 // put adds the next part of a send to the other end's inbox.
 func (op *Send) put(n *node.Node, s, other *socket, data []byte) error {
-	m := message{from: s.sender(), by: op.By, rights: op.Rights}
+	m := message{from: s.sender(), by: op.By, rights: op.carried(s)}
 	// Where TCP cuts a send short, the last byte that it did take is the urgent one.
 	if last := op.sent+len(data) == len(op.Bytes) || !s.unix() && op.patience.nonblocking; !op.urgent() || !last {
 		return other.put(n, m, data)
@@ -196,16 +241,13 @@ func (s *socket) sender() Address {
 	return s.own
 }
 
+// aim finds the errors in the order in which Linux does.
 func (op *Send) aim(t *node.Task, s *socket) (err error) {
 	switch {
-	case s.failure != 0:
-		return s.takeFailure()
-	case s.writeShut && (s.unix() || s.connected || op.To != nil):
-		return ErrShut
 	case s.cork != nil:
 		op.to = s.cork.to
 	case op.To != nil:
-		op.to, err = s.reach(t, *op.To)
+		op.to, err = op.target(t, s)
 	case s.connected:
 		op.to, op.receiver = s.peerAddress, s.peer
 	case s.unix():
@@ -216,8 +258,34 @@ func (op *Send) aim(t *node.Task, s *socket) (err error) {
 	if err == nil && !s.unix() {
 		op.header, err = s.headerFor(op.to, op.Controls)
 	}
+	switch {
+	case err != nil && (!s.unix() || op.to.Unfound == 0 || err == abi.EINVAL):
+		return err
+	case s.failure != 0:
+		return s.takeFailure()
+	case s.writeShut:
+		return ErrShut
+	case op.Faults:
+		return abi.EFAULT
+	}
 	op.aimed = err == nil
 	return err
+}
+
+// target checks the address that a datagram has been given.
+func (op *Send) target(t *node.Task, s *socket) (Address, error) {
+	to := *op.To
+	switch {
+	case s.family == abi.AF_INET && to.unspecified():
+		to.Family = abi.AF_INET
+	case s.family == abi.AF_INET6 && to.Family != abi.AF_INET && to.Family != abi.AF_INET6:
+		return to, abi.EINVAL
+	}
+	to, err := s.reach(t, to)
+	if err == nil && !s.unix() && to.port == 0 {
+		return to, abi.EINVAL
+	}
+	return to, err
 }
 
 func (op *Send) sendDatagram(t *node.Task, s *socket) error {
@@ -268,9 +336,10 @@ func (op *Send) route(t *node.Task, s *socket) error {
 		}
 		op.receiver = other.socket
 	}
-	m := message{from: s.sender(), by: op.By, rights: op.Rights}
+	m := message{from: s.sender(), by: op.By, rights: op.carried(s)}
 	if !s.unix() {
 		m.from, m.header = s.source(op.to), op.header
+		m.from.ip = cmp.Or(op.header.from, m.from.ip)
 	} else {
 		m.sender = s.name
 		s.sentTo.Add(op.receiver.Home)

@@ -155,6 +155,8 @@ func check(family, kind, protocol int) error {
 	case family == abi.AF_NETLINK && kind == abi.SOCK_DGRAM && (protocol == abi.NETLINK_ROUTE || protocol == abi.NETLINK_SOCK_DIAG):
 	case family != abi.AF_UNIX && family != abi.AF_INET && family != abi.AF_INET6:
 		return abi.EAFNOSUPPORT
+	case family != abi.AF_UNIX && (protocol < 0 || protocol >= abi.IPPROTO_MAX):
+		return abi.EINVAL
 	case kind == abi.SOCK_RAW && family != abi.AF_UNIX && protocol == 0:
 		return abi.EPROTONOSUPPORT
 	case kind == abi.SOCK_RAW && family != abi.AF_UNIX: // as in a container, which programs are ready for
@@ -217,6 +219,7 @@ func of(d *caps.Description, need caps.Rights) (*socket, error) {
 func (s *socket) unix() bool     { return s.family == abi.AF_UNIX }
 func (s *socket) datagram() bool { return s.kind == abi.SOCK_DGRAM }
 func (s *socket) tcp() bool      { return !s.unix() && !s.datagram() }
+func (s *socket) udp() bool      { return s.datagram() && !s.unix() && !s.netlink() }
 func (s *socket) only6() bool    { return s.options.on(only6) }
 
 // other is the peer, if that is open and on this kernel.
@@ -279,6 +282,9 @@ func (s *socket) Protocol() string {
 	return name
 }
 
+// welcoming reports whether a connection may join its queue.
+func (s *socket) welcoming() bool { return s.listening && !(s.unix() && s.readShut) }
+
 // Listening is for ipc.Splice.
 func (s *socket) Listening() bool { return s.listening }
 
@@ -296,7 +302,8 @@ func (s *socket) Unread() (int, error) {
 
 func (s *socket) Poll(t *node.Task) caps.Readiness {
 	if s.unused = false; s.listening {
-		return s.activity.Report(t, ipc.If(len(s.arrivals) > 0, abi.POLLIN))
+		return s.activity.Report(t, ipc.If(len(s.arrivals) > 0, abi.POLLIN)|
+			ipc.If(s.unix() && s.readShut, abi.POLLIN|abi.POLLRDHUP|ipc.If(s.writeShut, abi.POLLHUP)))
 	}
 	other := s.other(t.Node)
 	if other != nil && s.datagram() && other.room() <= 0 {
@@ -308,6 +315,7 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 	s.noteRoom(t.Node)
 	unsettled := s.ahead.Poll(t)
 	readable := s.activity.Held() > 0 || len(s.inbox.messages) > 0 && (s.unix() || len(s.inbox.messages) > s.hidden())
+	readable = readable && (!s.tcp() || s.inbox.data.Len()+s.activity.Held() >= s.options.number(receiveLowWater) || s.room() <= 0)
 	return s.activity.Report(t, ipc.If(readable && !unsettled, abi.POLLIN)|
 		ipc.If(s.inbox.urgent, abi.POLLPRI)|
 		ipc.If(s.readShut, abi.POLLIN|abi.POLLRDHUP)|
@@ -410,9 +418,12 @@ func (op *Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case op.abandons && !s.connected: // nothing is shut, and it may connect again
 		s.unreported = false
 		return nil, nil
+	case s.listening && s.unix(): // it takes no more connections, and keeps those that wait
+		s.shut(read, write)
+		return nil, nil
 	case s.listening && read:
 		return nil, s.resign(t, &op.amend)
-	case s.listening && s.tcp():
+	case s.listening:
 		return nil, nil
 	case !s.unix() && !s.connected, s.over(): // Linux refuses it and does it, and programs stop their readers so
 		s.stranded = s.stranded || s.unreported

@@ -123,6 +123,8 @@ func (AtMark) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s, err := of(d, 0)
 	if err != nil || s.datagram() && !s.unix() {
 		return nil, abi.ENOTTY
+	} else if s.kind != abi.SOCK_STREAM {
+		return nil, abi.EOPNOTSUPP
 	}
 	if err := s.ahead.Settle(t); err != nil {
 		return nil, err

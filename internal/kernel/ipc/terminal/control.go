@@ -2,10 +2,12 @@ package terminal
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
 
@@ -17,6 +19,8 @@ type Control struct {
 	Caller  caps.Caller
 	// HasTerminal says that the caller has a controlling terminal.
 	HasTerminal bool
+	// Faults says that the argument is at a bad address.
+	Faults bool
 	// The command takes one of these.
 	Modes  abi.Termios
 	Narrow *abi.Termio
@@ -58,6 +62,10 @@ func (op *Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	if tty.hungUp {
 		return nil, abi.EIO
+	} else if !onMaster && slices.Contains(ofMasters, op.Command) {
+		return nil, abi.ENOTTY
+	} else if op.Faults {
+		return nil, abi.EFAULT
 	}
 	if value, err := op.query(tty, onMaster); value != nil || err != nil {
 		b, _ := binary.Append(nil, binary.LittleEndian, value)
@@ -70,10 +78,12 @@ func (op *Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 	return Reply{Terminal: tty.name}, op.signals.Wait()
 }
 
+var ofMasters = []uint32{abi.TIOCGPTN, abi.TIOCSPTLCK, abi.TIOCGPTLCK, abi.TIOCPKT, abi.TIOCGPKT}
+
 // disturbs reports whether the command is only for the foreground.
 func (op *Control) disturbs() bool {
 	switch op.Command {
-	case abi.TCSETS, abi.TCSETSW, abi.TCSETSF, abi.TCFLSH, abi.TCXONC, abi.TCSBRK, abi.TCSBRKP, abi.TIOCSPGRP:
+	case abi.TCSETS, abi.TCSETSW, abi.TCSETSF, abi.TCFLSH, abi.TCXONC, abi.TCSBRK, abi.TCSBRKP, abi.TIOCSPGRP, abi.TIOCSETD, abi.TIOCSBRK, abi.TIOCCBRK:
 		return true
 	}
 	return false
@@ -96,13 +106,32 @@ func (op *Control) query(tty *terminal, onMaster bool) (any, error) {
 	case abi.TIOCOUTQ: // output is at the master as soon as it is written
 		return int32(0), nil
 	case abi.TIOCGPTN:
-		return int32(tty.id.Number()), refuseUnless(onMaster, abi.ENOTTY)
+		return int32(tty.id.Number()), nil
+	case abi.TIOCGPTLCK:
+		return truth(tty.locked), nil
+	case abi.TIOCGPKT:
+		return truth(tty.packets.on), nil
+	case abi.TIOCGEXCL:
+		return truth(*tty.exclusiveSide(onMaster)), nil
+	case abi.TIOCGETD: // N_TTY is the only discipline
+		return int32(0), nil
+	case abi.TIOCGSOFTCAR:
+		return truth(tty.modes.Control&abi.CLOCAL != 0), nil
 	case abi.TIOCGPGRP:
 		return tty.foreground, refuseUnless(onMaster || tty.controls(op.Caller), abi.ENOTTY)
 	case abi.TIOCGSID:
 		return tty.session, refuseUnless(onMaster && tty.session != 0 || tty.controls(op.Caller), abi.ENOTTY)
 	}
 	return nil, nil
+}
+
+func truth(condition bool) uint32 { return ipc.If(condition, 1) }
+
+func (tty *terminal) exclusiveSide(onMaster bool) *bool {
+	if onMaster {
+		return &tty.exclusive.master
+	}
+	return &tty.exclusive.slave
 }
 
 func refuseUnless(condition bool, refusal abi.Errno) error {
@@ -122,7 +151,7 @@ func (op *Control) change(t *node.Task, tty *terminal, onMaster bool) error {
 			op.Modes = tty.modes.With(*op.Narrow)
 		}
 		tty.setModes(t.Node, op.Modes)
-	case abi.TCSBRK, abi.TCSBRKP: // there is no line to break, and nothing to drain
+	case abi.TCSBRK, abi.TCSBRKP, abi.TIOCSBRK, abi.TIOCCBRK: // there is no line to break, and nothing to drain
 	case abi.TCFLSH:
 		return tty.flush(t.Node, op.Number, onMaster)
 	case abi.TCXONC:
@@ -136,10 +165,17 @@ func (op *Control) change(t *node.Task, tty *terminal, onMaster bool) error {
 			tty.send(t, &op.signals, -tty.foreground, abi.SIGWINCH)
 		}
 	case abi.TIOCSPTLCK:
-		if !onMaster {
-			return abi.ENOTTY
-		}
 		tty.locked = op.Number != 0
+	case abi.TIOCPKT:
+		if on := op.Number != 0; on != tty.packets.on {
+			tty.packets = packetMode{on: on}
+		}
+	case abi.TIOCEXCL, abi.TIOCNXCL:
+		*tty.exclusiveSide(onMaster) = op.Command == abi.TIOCEXCL
+	case abi.TIOCSETD:
+		return refuseUnless(op.Number == 0, abi.EINVAL)
+	case abi.TIOCSSOFTCAR:
+		tty.modes.Control = tty.modes.Control&^abi.CLOCAL | ipc.If(op.Number != 0, abi.CLOCAL)
 	default:
 		return op.changeSession(t, tty)
 	}
@@ -156,6 +192,9 @@ func (tty *terminal) flush(n *node.Node, which int32, onMaster bool) error {
 		tty.activity.Departed()
 	default:
 		tty.flushInput(n)
+	}
+	if which != abi.TCIFLUSH && !onMaster {
+		tty.tellMaster(abi.TIOCPKT_FLUSHWRITE, 0)
 	}
 	return nil
 }

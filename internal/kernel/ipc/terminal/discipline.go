@@ -43,7 +43,7 @@ func (tty *terminal) press(n *node.Node, key byte) abi.Signal {
 	if tty.incoming(abi.ISTRIP) {
 		key &= 0x7f
 	}
-	if tty.incoming(abi.IUCLC) && tty.local(abi.IEXTEN) && 'A' <= key && key <= 'Z' {
+	if tty.incoming(abi.IUCLC) && tty.local(abi.IEXTEN) && unicode.IsUpper(rune(key)) { // Linux takes the bytes for Latin-1
 		key += 'a' - 'A'
 	}
 	if tty.stopped && tty.incoming(abi.IXON|abi.IXANY) {
@@ -60,6 +60,7 @@ func (tty *terminal) press(n *node.Node, key byte) abi.Signal {
 		if !tty.local(abi.NOFLSH) {
 			tty.flushInput(n)
 			tty.dropHeld()
+			tty.tellMaster(abi.TIOCPKT_FLUSHWRITE, 0)
 		}
 		tty.setStopped(n, false)
 		tty.echo(n, key)
@@ -78,7 +79,10 @@ func (tty *terminal) press(n *node.Node, key byte) abi.Signal {
 }
 
 func (tty *terminal) setStopped(n *node.Node, stopped bool) {
-	if stopped && !tty.stopped {
+	if !stopped && tty.stopped {
+		tty.tellMaster(abi.TIOCPKT_START, abi.TIOCPKT_STOP)
+	} else if stopped && !tty.stopped {
+		tty.tellMaster(abi.TIOCPKT_STOP, abi.TIOCPKT_START)
 		tty.stopColumn, tty.stopLineColumn = tty.column, tty.lineColumn
 	}
 	if tty.stopped = stopped; !stopped && len(tty.held) > 0 {
@@ -353,7 +357,7 @@ func (tty *terminal) appendShown(shown []byte, b byte) []byte {
 	case b == '\b':
 		tty.column = max(tty.column-1, 0)
 	case !isControl(b) && !tty.continues(b):
-		if tty.column++; tty.outgoing(abi.OLCUC) && 'a' <= b && b <= 'z' {
+		if tty.column++; tty.outgoing(abi.OLCUC) && unicode.IsLower(rune(b)) && (b < utf8.RuneSelf || b >= 'ß') {
 			b -= 'a' - 'A'
 		}
 	}
@@ -363,6 +367,7 @@ func (tty *terminal) appendShown(shown []byte, b byte) []byte {
 func (tty *terminal) flushInput(n *node.Node) {
 	tty.input.Clear(n)
 	tty.lines, tty.editing, tty.erasing = nil, nil, false
+	tty.tellMaster(abi.TIOCPKT_FLUSHREAD, 0)
 	tty.activity.Departed()
 }
 
@@ -378,6 +383,8 @@ func (tty *terminal) setModes(n *node.Node, modes abi.Termios) {
 	if tty.incoming(abi.IXON) && modes.Input&abi.IXON == 0 {
 		tty.setStopped(n, false)
 	}
+	tty.tellOfFlowKeys(modes)
+	modes.Control = modes.Control&^abi.PARENB | abi.CS8 | abi.CREAD // there is no line that could be otherwise
 	tty.modes = modes
 	tty.activity.Changed()
 }

@@ -35,6 +35,13 @@ type master struct {
 func (m *master) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	tty := m.tty
 	switch {
+	case tty.packets.untold != 0:
+		news := tty.packets.untold
+		tty.packets.untold = 0
+		return []byte{news}, nil
+	case tty.output.Len() > 0 && tty.packets.on:
+		tty.activity.Departed()
+		return append([]byte{0}, tty.output.Take(t.Node, size-1)...), nil
 	case tty.output.Len() > 0:
 		tty.activity.Departed()
 		return tty.output.Take(t.Node, size), nil
@@ -67,11 +74,14 @@ func (m *master) Stat(*node.Task, *caps.Call) (abi.Stat, error) {
 	return abi.Stat{Mode: abi.S_IFCHR | 0o666, Nlink: 1, Rdev: fs.PtmxDevice}, nil
 }
 
+// Terminal tells package fs that it is no pipe.
+func (*master) Terminal() {}
+
 func (m *master) Unread() (int, error) { return m.tty.output.Len(), nil }
 
 func (m *master) Poll(t *node.Task) caps.Readiness {
 	tty := m.tty
-	return tty.activity.Report(t,
+	return tty.activity.Report(t, ipc.If(tty.packets.untold != 0, abi.POLLIN|abi.POLLPRI)|
 		ipc.If(tty.output.Len() > 0, abi.POLLIN)|ipc.If(!tty.inputFull(), abi.POLLOUT)|ipc.If(tty.slaveClosed, abi.POLLHUP))
 }
 
@@ -79,7 +89,7 @@ func (m *master) Poll(t *node.Task) caps.Readiness {
 func (m *master) Close(t *node.Task, c *caps.Call) error {
 	tty, s, signals := m.tty, part.Of(t.Node), &progressOf(c).signals
 	if !tty.hungUp {
-		tty.hungUp = true
+		tty.hungUp, tty.packets = true, packetMode{}
 		delete(s.numbered, tty.id)
 		tty.flushInput(t.Node)
 		tty.output.Clear(t.Node)
@@ -168,6 +178,9 @@ func (s *slave) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.tty.st
 
 // Inode implements fs.Unnamed.
 func (s *slave) Inode() *abi.Stat { return &s.tty.stat }
+
+// Terminal is as for a master.
+func (*slave) Terminal() {}
 
 func (s *slave) Unread() (int, error) { return s.tty.input.Len(), nil }
 

@@ -59,8 +59,10 @@ type terminal struct {
 	locked      bool // the slave cannot be opened yet
 	slaves      int
 	slaveLocks  fs.StreamLocks
-	slaveClosed bool // it has been open, and is not now
-	hungUp      bool // the master is closed
+	slaveClosed bool                         // it has been open, and is not now
+	hungUp      bool                         // the master is closed
+	exclusive   struct{ master, slave bool } // by TIOCEXCL
+	packets     packetMode
 
 	session, foreground int32 // zero if it is no session's
 	// lent says that it is a job's, and stands for the user's own. There the shell leads the session and outlives the job. So the
@@ -219,6 +221,8 @@ type Open struct {
 	Session int32
 	// Adopt says that the caller leads a session that has no terminal, and wants one.
 	Adopt bool
+	// Privileged says that TIOCEXCL does not keep the caller out.
+	Privileged bool
 }
 
 // Opened is a slave that has been opened.
@@ -246,6 +250,8 @@ func (o Open) Serve(t *node.Task) (any, error) {
 func (o Open) open(n *node.Node, tty *terminal) (any, error) {
 	if tty.locked {
 		return nil, abi.EIO
+	} else if tty.exclusive.slave && !o.Privileged {
+		return nil, abi.EBUSY
 	}
 	opened := Opened{Ticket: tty.openSlave(n, o.Flags)}
 	if o.Adopt && tty.session == 0 && opened.Ticket.Cap.Rights.Has(caps.MayRead) {
