@@ -22,7 +22,7 @@ import (
 	"rookery/internal/storage/store"
 )
 
-// imageName is the Debian image that the tests make in the user's store, once.
+// imageName is the Debian image that the tests make in the store, once.
 const imageName = "rookery-test-git"
 
 // patience is how long one small program may take before it counts as hung. It is no measure of speed.
@@ -41,8 +41,7 @@ func TestMain(m *testing.M) {
 
 var buildBinary = sync.OnceValues(func() (rig.Binary, error) {
 	b := rig.Binary{Path: filepath.Join(scratch, "rookery")}
-	_, err := rig.Output(exec.Command("go", "build", "-o", b.Path, "rookery/cmd/rookery"))
-	return b, err
+	return b, rig.BuildOnce("rookery", b.Path, rig.Build)
 })
 
 // rookery returns the binary, built from this tree.
@@ -121,6 +120,7 @@ func upWith(t *testing.T, b rig.Binary, flags ...string) *rig.Chip {
 			t.Error(err)
 		}
 	})
+	noting(t, func(d *dossier) { d.chips, d.folders = append(d.chips, chip), append(d.folders, chip.State) })
 	return chip
 }
 
@@ -156,16 +156,26 @@ func unharmed(t *testing.T, chip *rig.Chip, before rig.Status) {
 	}
 }
 
-// within gives a context for so many small programs' worth of work.
+// within gives a context for so many small programs' worth of work. It ends with the test, once any evidence has been kept.
 func within(t *testing.T, programs int) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(programs)**patience)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(programs)**patience)
 	t.Cleanup(cancel)
+	d := noting(t, func(*dossier) {})
+	if t.Context().Err() != nil { // the clean-ups have begun
+		cancel()
+		return ctx
+	}
+	context.AfterFunc(t.Context(), func() {
+		d.keepIfFailed()
+		cancel()
+	})
 	return ctx
 }
 
 // run returns a command's stdout, and fails the test if the command fails.
 func run(t *testing.T, cmd *exec.Cmd) string {
 	t.Helper()
+	dawdle()
 	return must(rig.Output(cmd))(t)
 }
 
