@@ -1,6 +1,8 @@
 package sched
 
 import (
+	"cmp"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -62,6 +64,8 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 	if n.Config.LeastMoves == 0 {
 		return
 	}
+	// It owes nothing for the time before its first thread. To make that up, it would pass all its light threads on to the kernel that had begun first.
+	c.due = cmp.Or(c.due, n.Now())
 	if p := t.Process; n.Now() > c.lightUntil-lightMemory/2 && free(t) && p.Solitary() && isLight(p) {
 		c.lightUntil = n.Now() + lightMemory
 	}
