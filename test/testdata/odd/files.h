@@ -178,7 +178,7 @@ static void file_step(void) {
     case 1 ... 2: CALL(write, IO(STREAMS), BYTES(data + below(26)), SIZE); break;
     case 3: show_got(CALL(pread64, IO(REGULAR | DEVICE), TARGET(got), SIZE, OFFSET)); break;
     case 4: CALL(pwrite64, IO(REGULAR | DEVICE), BYTES(data), SIZE, OFFSET); break;
-    case 5: show_got(CALL(readv, IO(STREAMS), SOURCE(pieces(got)), PIECES)); break;
+    case 5: show_got(CALL(readv, fd_but(STREAMS, TERMINAL | EPOLL | DIRECTORY), SOURCE(pieces(got)), PIECES)); break;
     case 6: CALL(writev, fd_but(STREAMS & ~COUNTER, TERMINAL | COUNTER | EPOLL), SOURCE(pieces(data)), PIECES); break;
     case 7: show_got(CALL(preadv2, END(REGULAR, DIRECTORY), pieces(got), PIECES, OFFSET, 0, RW_FLAGS)); break;
     case 8: CALL(pwritev2, END(REGULAR), pieces(data), PIECES, OFFSET, 0, RW_FLAGS); break;
@@ -195,7 +195,7 @@ static void file_step(void) {
     case 19: CALL(utimensat, OWN(REGULAR), 0, SOURCE(two_times()), OR(0, AT_SYMLINK_NOFOLLOW)); break;
     case 20: say(" %s", QUIET(getdents64, FD(DIRECTORY), TARGET(got), OR(ROOM, 0, 10)) < 0 ? strerrorname_np(errno) : "done"); break;
     case 21: CALL(fstatfs, FD(ANY), TARGET(got)); break;
-    case 22: if (CALL(close, fd_but(ANY & ~TERMINAL & ~PIPE, TERMINAL | PIPE)) == 0) keep(last_fd, 0, NULL); break;
+    case 22: if (CALL(close, fd_but(ANY & ~TERMINAL & ~PIPE & ~MEMFD, TERMINAL | PIPE | MEMFD)) == 0) keep(last_fd, 0, NULL); break;
     case 35: use_half_a_pipe(); break;
     case 23: {
         int from, to = CALL(dup3, from = FD(ANY), OR(ONE(60, 61), -1, MOST_FDS), OR(SOME(O_CLOEXEC), O_NONBLOCK));

@@ -171,6 +171,7 @@ static void use_option(void) {
     } else {
         /* A low mark of what is unsent would hold writes back until an acknowledgement. */
         value[0] = level == IPPROTO_TCP && name == TCP_NOTSENT_LOWAT ? 1 << 20 : level == IPPROTO_TCP && name == TCP_USER_TIMEOUT ? OR(0, -1) : OR(ONE(0, 1, 1), -1, -2, 5, 256);
+        if (level == SOL_SOCKET && name == SO_PASSCRED && type == SOCK_DGRAM) return (void)CALL(setsockopt, fd_of(FRESH), level, name, value, whole); /* or its earlier datagrams would get a name */
         if (is_tcp() && level == SOL_SOCKET && name == SO_RCVLOWAT && value[0] < 0) value[0] = 5; /* Linux has a bound by its settings */
         if (is_tcp() && level == SOL_SOCKET && (name == SO_TIMESTAMP || name == SO_TIMESTAMPNS)) value[0] = 0; /* it begins to stamp a little later */
         CALL(setsockopt, SOCK, level, name, SOURCE(value), OR(whole, 0, 1, 3, sizeof value, -1));
@@ -180,6 +181,7 @@ static void use_option(void) {
 static void socket_step(void) {
     struct pollfd p = {0};
     int number = -7;
+    long count;
     switch (below(34)) {
     case 0: case 32 ... 33: fresh(keep_socket(CALL(socket, OR(family, -1, 0, 999), type | SOCK_NONBLOCK | OR(0, 0x100), OR(0, -1, 250, 99999)))); break;
     case 1 ... 2: bind_something(); break;
@@ -190,7 +192,7 @@ static void socket_step(void) {
     case 10: show_address(CALL(getpeername, SOCK, TARGET(&told), room_for_address())); break;
     case 11: CALL(shutdown, use(SOCK), OR(ONE(SHUT_RD, SHUT_WR, SHUT_RDWR), 3, -1)); break;
     case 12 ... 13: say_sent(QUIET(sendto, SENDER, SOURCE(data), MESSAGE_SIZE, SEND_FLAGS, 0, 0), NULL); break;
-    case 14 ... 15: say_sent(QUIET(sendto, SENDER, data, MESSAGE_SIZE, SEND_FLAGS, some_address(), address_size), address_size ? &address : NULL); break;
+    case 14 ... 15: count = QUIET(sendto, SENDER, data, MESSAGE_SIZE, SEND_FLAGS, some_address(), address_size), say_sent(count, address_size ? &address : NULL); break;
     case 16 ... 17: send_message(); break;
     case 18 ... 19: show_address(show_got(CALL(recvfrom, SOCK, TARGET(memset(got, 0, ROOM)), SIZE, RECEIVE_FLAGS, &told, room_for_address()))); break;
     case 20 ... 22: receive_message(); break;

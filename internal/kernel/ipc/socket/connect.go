@@ -208,6 +208,8 @@ func (op *Connect) dissolve(t *node.Task, s *socket) error {
 		return s.abandon(t)
 	case s.listening:
 		return s.resign(t, &op.release)
+	case s.unix() && s.connected:
+		s.forgetPeer(t.Node)
 	case s.tcp() && s.connected:
 		if err := s.activity.AwaitHeld(t, true); err != nil {
 			return err
@@ -297,6 +299,9 @@ func (op *Connect) aim(t *node.Task, s *socket) error {
 		}
 		if other.peer != (node.Name{}) && other.peer != s.name {
 			return abi.EPERM
+		}
+		if s.connected && s.peer != other.socket {
+			s.forgetPeer(t.Node)
 		}
 		s.peer, op.To = other.socket, other.own
 	}

@@ -319,7 +319,7 @@ func (op *Send) sendDatagram(t *node.Task, s *socket) error {
 	return err
 }
 
-// forgetPeer is for a unix datagram socket that has found its peer closed. As on Linux, what that had sent goes too.
+// forgetPeer is for a unix datagram socket that leaves its peer, or has found it closed. As on Linux, what that had sent goes too.
 func (s *socket) forgetPeer(n *node.Node) {
 	s.connected, s.peer = false, node.Name{}
 	closing := new(caps.Closing)
