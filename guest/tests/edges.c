@@ -60,6 +60,7 @@ static int watch_four(int flags) {
         if (i == 1) OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends[i]));
         else if (i == 2) ends[i][0] = ends[i][1] = OK(eventfd(0, 0));
         else OK(pipe(ends[i]));
+        if (i != 2) OK(write(ends[i][1], "x", 1)), OK(read(ends[i][0], &(char){0}, 1));
         OK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[i][0], &(struct epoll_event){EPOLLIN | flags, {.u32 = '0' + i}}));
     }
     return epoll;

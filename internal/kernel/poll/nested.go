@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
 
@@ -82,6 +83,9 @@ func (p *Probe) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if _, polls := d.File().(caps.Poller); !isEpoll && !polls {
 		return nil, abi.EPERM
 	} else if d.List(p.Into); !isEpoll {
+		if stream, ok := d.File().(ipc.Source); ok && p.Into != (caps.Cap{}) {
+			stream.Activity().Onsets.Tell() // what it had before must not hide the next
+		}
 		return false, nil
 	}
 	if d.Cap == p.Into || p.depth == maxDepth {

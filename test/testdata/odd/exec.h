@@ -1,4 +1,5 @@
 /* Starting programs and scripts. This very program is the one that comes up in the end, and prints what it was given. */
+#include <elf.h>
 #include <sys/auxv.h>
 
 static int show_program(int argc, char **argv) {
@@ -71,8 +72,24 @@ static void try_exec(void) {
     }
 }
 
+/* The front of this program, with a field of its header spoilt. Each is refused before the old program has gone. */
+static void write_bad_program(void) {
+    Elf64_Ehdr *header = (void *)got;
+    int fd = OK(open(self, O_RDONLY));
+    long size = OK(read(fd, got, ROOM));
+    OK(close(fd));
+    switch (say("program"), ONE(0, 1, 2, 3, 4)) {
+    case 0: header->e_type = ONE(ET_NONE, ET_REL, ET_CORE); break;
+    case 1: header->e_machine = EM_NONE; break;
+    case 2: header->e_phentsize = ONE(0, 55, 64); break;
+    case 3: header->e_phnum = ONE(0, 0xffff); break;
+    default: size = ONE(0, 3, 4, 20, 63, 64, 100);
+    }
+    put_file("script", got, size, 0755);
+}
+
 static void exec_step(void) {
-    write_script();
+    below(6) ? write_script() : write_bad_program();
     flush_lines();
     long cpu = below(8), seed = below(LONG_MAX);
     odd_in = odd_in < 0 ? -1 : below(8);

@@ -1,4 +1,5 @@
 /* Calls on names, and calls on descriptors. */
+#include <linux/openat2.h>
 #include <sys/file.h>
 #include <sys/xattr.h>
 
@@ -50,9 +51,30 @@ static struct timespec *two_times(void) {
 
 #define XATTR (odd() ? TEXT("", "user.", "user", "other.name", "trusted.name") : TEXT("user.a", "user.b"))
 
+/* Opens a file of the tree again by way of /proc, with no more rights than the descriptor has. */
+static void reopen_something(void) {
+    char name[32];
+    int fd = fd_of(REGULAR | DIRECTORY | PLACE), mode = fcntl(fd, F_GETFL) & O_ACCMODE;
+    sprintf(name, "/proc/self/fd/%d", fd);
+    switch (below(4)) {
+    case 0: show_status(CALL(newfstatat, AT_FDCWD, name, &status, 0)); break;
+    case 1: if (kind_of(fd) == FILE_) CALL(linkat, AT_FDCWD, name, AT_FDCWD, path(), AT_SYMLINK_FOLLOW); break;
+    case 2: show_got(CALL(readlinkat, fd, "", got, 100)); break;
+    default: if (kind_of(fd) != PLACE) keep(CALL(openat, AT_FDCWD, name, BOTH(mode, SOME(O_APPEND, O_DIRECTORY, O_NOFOLLOW, O_CREAT | O_EXCL))), kind_of(fd), "reopened");
+    }
+}
+
+static void open_confined(void) {
+    struct { struct open_how how; long more; } h = {0};
+    h.how.flags = O_NONBLOCK | OR(ONE(O_RDONLY, O_WRONLY | O_CREAT, O_NOFOLLOW), UNKNOWN_FLAG, O_PATH | O_RDWR, 1L << 40), h.how.mode = OR(0, 0644, 010000);
+    h.how.resolve = OR(BOTH(SOME(RESOLVE_NO_SYMLINKS, RESOLVE_NO_XDEV), ONE(0, RESOLVE_BENEATH, RESOLVE_IN_ROOT)), RESOLVE_BENEATH | RESOLVE_IN_ROOT, 0x1000), h.more = OR(0, 1);
+    close(CALL(openat2, AT, path(), SOURCE(&h), OR(sizeof h, 0, 8, 2 * PAGE)));
+}
+
 static void name_step(void) {
+    int fd;
     last_fd = -1;
-    switch (below(24)) {
+    switch (below(34)) {
     case 0 ... 2: open_something(); break;
     case 3: CALL(mkdirat, AT, path(), MODE); break;
     case 4: CALL(mknodat, AT, path(), OR(ONE(S_IFIFO, S_IFREG, S_IFSOCK, 0), S_IFDIR, S_IFLNK, S_IFMT) | 0644); break;
@@ -73,6 +95,17 @@ static void name_step(void) {
     case 21: CALL(setxattr, path(), XATTR, SOURCE(data), OR(ONE(1, 100), 0, 65537), OR(ONE(0, 0, XATTR_CREATE, XATTR_REPLACE), 4)); break;
     case 22: CALL(getxattr, path(), XATTR, TARGET(got), ONE(0, 1, 200)); break;
     case 23: CALL(removexattr, path(), XATTR); break;
+    case 24: CALL(listxattr, path(), TARGET(got), ONE(0, 1, 200)); break;
+    case 25: below(2) ? CALL(fsetxattr, OWN(REGULAR | DIRECTORY), XATTR, data, 5, 0) : CALL(lsetxattr, path(), XATTR, data, 5, 0); break;
+    case 26 ... 28: reopen_something(); break;
+    case 29 ... 30: open_confined(); break;
+    case 31: if ((fd = open(".", O_PATH)) < 0) break;
+        below(2) ? CALL(chdir, path()) : CALL(fchdir, FD(DIRECTORY | PLACE));
+        say(" %s", QUIET(getcwd, TARGET(got), OR(ROOM, 0, 1)) < 0 ? strerrorname_np(errno) : strstr(got, "/above"));
+        OK(fchdir(fd)), OK(close(fd));
+        break;
+    case 32: CALL(faccessat2, AT, path(), SOME(R_OK, W_OK, X_OK), OR(SOME(AT_EACCESS, AT_SYMLINK_NOFOLLOW), 1)); break;
+    case 33: CALL(fchownat, OWN(REGULAR | DIRECTORY | PLACE), "", -1, ONE(0, -1), OR(AT_EMPTY_PATH, 0)); break;
     }
 }
 
@@ -87,6 +120,15 @@ static long *offset_or_none(int which) {
 #define END(kinds, ...) fd_but(kinds, TERMINAL | DEVICE | COUNTER | EPOLL __VA_OPT__(|) __VA_ARGS__)
 
 /* Linux lends a file's pages to a pipe or a socket, where a later write would show. So those are emptied at once. */
+static void empty_streams(void) {
+    for (int fd = 0; fd < MOST_FDS; fd++)
+        if (kind_of(fd) & (PIPE | SOCKET)) {
+            long count = read(fd, got, ROOM);
+            if (count > 0) say(" %d has %ld", fd, count), show_got(count);
+            while (count > 0) count = read(fd, got, ROOM);
+        }
+}
+
 static void copy_something(void) {
     offsets[0] = offsets[1] = 0;
     long flags = SPLICE_F_NONBLOCK;
@@ -99,12 +141,7 @@ static void copy_something(void) {
     case 5: CALL(splice, END(MEMFD), offset_or_none(0), END(PIPE), 0, SIZE, flags); break;
     }
     say(" offsets %ld %ld", offsets[0], offsets[1]);
-    for (int fd = 0; fd < MOST_FDS; fd++)
-        if (kind_of(fd) & (PIPE | SOCKET)) {
-            long count = read(fd, got, ROOM);
-            if (count > 0) say(" %d has %ld", fd, count), show_got(count);
-            while (count > 0) count = read(fd, got, ROOM);
-        }
+    empty_streams();
 }
 
 static void lock_something(void) {
@@ -151,6 +188,16 @@ static void poll_something(void) {
     }
 }
 
+static void select_something(void) {
+    fd_set sets[3] = {0};
+    struct timespec none = {0, OR(0, -1, 1000000000)};
+    for (int set = 0; set < 3; set++) {
+        int fd = odd() ? 30 + below(20) : fd_of(ANY & ~PLACE);
+        FD_SET(fd, &sets[set]);
+    }
+    if (CALL(pselect6, OR(64, -1, 0), TARGET(sets), sets + 1, sets + 2, &none, 0) >= 0) say_bytes(sets, sizeof sets);
+}
+
 #define STREAMS (REGULAR | PIPE | SOCKET | DEVICE | COUNTER)
 /* On tmpfs, a write that faults may still lengthen the file. */
 #define BYTES(pointer) (kind_of(last_fd) & REGULAR ? OR(pointer, KERNEL) : kind_of(last_fd) & COUNTER ? OR(pointer, UNMAPPED) : SOURCE(pointer))
@@ -172,8 +219,9 @@ static void use_half_a_pipe(void) {
 
 static void file_step(void) {
     static int allocated; /* file systems differ in whether such a range is a hole */
+    static char lent[PAGE];
     int ends[2], mode;
-    switch (below(36)) {
+    switch (below(42)) {
     case 0: show_got(CALL(read, IO(STREAMS), TARGET(got), SIZE)); break;
     case 1 ... 2: CALL(write, IO(STREAMS), BYTES(data + below(26)), SIZE); break;
     case 3: show_got(CALL(pread64, IO(REGULAR | DEVICE), TARGET(got), SIZE, OFFSET)); break;
@@ -203,6 +251,11 @@ static void file_step(void) {
         break;
     }
     case 24: if (CALL(pipe2, TARGET(ends), O_NONBLOCK | OR(SOME(O_CLOEXEC), O_APPEND)) == 0) keep(ends[0], PIPE, "pipe to read"), keep(ends[1], PIPE, "pipe to write"); break;
+    case 36: CALL(vmsplice, END(PIPE), SOURCE(pieces(memset(lent, 'v', sizeof lent))), PIECES, SPLICE_F_NONBLOCK | OR(0, 16)), empty_streams(); break;
+    case 37: keep(CALL(memfd_create, odd() ? path() : "name", OR(SOME(MFD_CLOEXEC, MFD_ALLOW_SEALING), 0x100)), MEMFD, "new memfd"); break;
+    case 38: select_something(); break;
+    case 39: CALL(readahead, END(REGULAR, PIPE), ONE(0, 5000), SIZE); break;
+    case 40: CALL(timerfd_settime, FD(COUNTER), OR(0, 4), SOURCE(&(struct itimerspec){.it_value.tv_sec = 10000}), OR(0, UNMAPPED)); break;
     case 25 ... 27: copy_something(); break;
     case 28 ... 29: lock_something(); break;
     case 30 ... 32: control_something(); break;

@@ -55,7 +55,7 @@ static void remap_something(void) {
 }
 
 static void mapping_step(void) {
-    switch (below(22)) {
+    switch (below(25)) {
     case 0 ... 1: say_address(QUIET(mmap, ADDRESS, LENGTH, PROTECTION, MAP_ANONYMOUS | (below(4) ? BOTH(SHARING, SOME(MAP_POPULATE) | MAP_FIXED) : MAP_PRIVATE | MAP_FIXED_NOREPLACE), -1, OR(0, 1, PAGE))); break;
     case 2 ... 5: say_address(QUIET(mmap, ADDRESS, LENGTH, PROTECTION, MAP_FIXED | BOTH(SHARING, SOME(MAP_POPULATE)), fd_but(REGULAR, DEVICE | SOCKET), OR(ONE(0, 0, PAGE, 2 * PAGE), 1, -PAGE))); break;
     case 6: CALL(munmap, ADDRESS, LENGTH); break;
@@ -66,6 +66,9 @@ static void mapping_step(void) {
     case 14: below(2) ? CALL(mincore, ADDRESS, LENGTH, got) : CALL(mincore, ADDRESS, PAGE, OR(got, UNMAPPED, READ_ONLY)); break;
     case 20: CALL(madvise, ADDRESS, PAGE, ONE(MADV_WIPEONFORK, MADV_KEEPONFORK)); break;
     case 21: CALL(mprotect, ARENA - PAGE, PAGE, PROT_NONE | ONE(PROT_GROWSDOWN, PROT_GROWSUP)); break;
+    case 22: CALL(munlock, ADDRESS, OR(ONE(1, PAGE, 2 * PAGE), 0)); break;
+    case 23: CALL(pread64, fd_of(MEMFD), page_address(), ONE(1, 100), 0); break;
+    case 24: CALL(pwrite64, fd_of(FILE_), page_address(), 1, 0); break;
     case 15: below(2) ? CALL(ftruncate, fd_of(REGULAR), ONE(0, 1, PAGE, 3 * PAGE)) : CALL(pwrite64, fd_of(REGULAR), "W", 1, ONE(0, PAGE, 2 * PAGE)); break;
     case 16: CALL(fcntl, fd_of(MEMFD), F_ADD_SEALS, ONE(F_SEAL_SHRINK, F_SEAL_GROW, F_SEAL_WRITE)); break;
     case 17:

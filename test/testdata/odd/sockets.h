@@ -118,6 +118,7 @@ static void connect_something(void) {
         if (port_of[fd] == port) return; /* it would meet itself */
         connected_at[port] = connected_at[port_of[fd] < 0 ? port : port_of[fd]] = 1;
     }
+    if (family == AF_UNIX && type == SOCK_DGRAM && poll(&(struct pollfd){fd, POLLIN, 0}, 1, 0)) return; /* its peer might be reset */
     CALL(connect, use(fd), to, address_size);
 }
 
@@ -152,6 +153,17 @@ static void receive_message(void) {
     }
 }
 
+static void move_several(void) {
+    struct mmsghdr m[3] = {0};
+    struct iovec parts[COUNT(m)];
+    int sends = below(2);
+    for (int i = 0; i < COUNT(m); i++) parts[i] = (struct iovec){sends ? data : got, ONE(1, 8, 300)}, m[i].msg_hdr = (struct msghdr){.msg_iov = &parts[i], .msg_iovlen = 1};
+    m[2].msg_hdr.msg_iovlen = OR(1, 1025);
+    if (sends) say_sent(QUIET(sendmmsg, SENDER, SOURCE(m), OR(ONE(1, 3), 0), MSG_NOSIGNAL), NULL);
+    else CALL(recvmmsg, SOCK, m, ONE(1, 3), SOME(MSG_WAITFORONE, MSG_TRUNC), OR(0, UNMAPPED));
+    say(" lengths %d %d %d", m[0].msg_len, m[1].msg_len, m[2].msg_len);
+}
+
 static void use_option(void) {
     long level, name;
     int value[8] = {0};
@@ -171,7 +183,7 @@ static void use_option(void) {
     } else {
         /* A low mark of what is unsent would hold writes back until an acknowledgement. */
         value[0] = level == IPPROTO_TCP && name == TCP_NOTSENT_LOWAT ? 1 << 20 : level == IPPROTO_TCP && name == TCP_USER_TIMEOUT ? OR(0, -1) : OR(ONE(0, 1, 1), -1, -2, 5, 256);
-        if (level == SOL_SOCKET && name == SO_PASSCRED && type == SOCK_DGRAM) return (void)CALL(setsockopt, fd_of(FRESH), level, name, value, whole); /* or its earlier datagrams would get a name */
+        if (level == SOL_SOCKET && name == SO_PASSCRED && type != SOCK_STREAM) return (void)CALL(setsockopt, fd_of(FRESH), level, name, value, whole); /* or its earlier datagrams would get a name */
         if (is_tcp() && level == SOL_SOCKET && name == SO_RCVLOWAT && value[0] < 0) value[0] = 5; /* Linux has a bound by its settings */
         if (is_tcp() && level == SOL_SOCKET && (name == SO_TIMESTAMP || name == SO_TIMESTAMPNS)) value[0] = 0; /* it begins to stamp a little later */
         CALL(setsockopt, SOCK, level, name, SOURCE(value), OR(whole, 0, 1, 3, sizeof value, -1));
@@ -180,11 +192,14 @@ static void use_option(void) {
 
 static void socket_step(void) {
     struct pollfd p = {0};
-    int number = -7;
+    int number = -7, ends[2];
     long count;
-    switch (below(34)) {
+    switch (below(38)) {
     case 0: case 32 ... 33: fresh(keep_socket(CALL(socket, OR(family, -1, 0, 999), type | SOCK_NONBLOCK | OR(0, 0x100), OR(0, -1, 250, 99999)))); break;
     case 1 ... 2: bind_something(); break;
+    case 34 ... 35: move_several(); break;
+    case 36: if (CALL(socketpair, family, type | SOCK_NONBLOCK | OR(0, 0x100), OR(0, 250), TARGET(ends)) == 0) keep_socket(ends[0]), keep_socket(ends[1]); break;
+    case 37: if (type == SOCK_DGRAM && family != AF_INET6) say_sent(QUIET(sendto, SENDER, data, 1, MSG_OOB, 0, 0), NULL); break;
     case 3: CALL(listen, UNUSED, ONE(50, -1)); break;
     case 4 ... 6: connect_something(); break;
     case 7 ... 8: show_address(keep_socket(CALL(accept4, SOCK, TARGET(&told), room_for_address(), SOCK_NONBLOCK | OR(0, 1)))); break;

@@ -3,6 +3,7 @@
 
 static struct child {
     pid_t pid;
+    int pidfd;
     enum { RUNNING, STOPPED, ENDED } state;
 } children[64];
 static int child_count;
@@ -23,7 +24,7 @@ static void make_child(void) {
     long flags = ONE(SIGCHLD, SIGCHLD, SIGCHLD, SIGUSR1, 0), cpu = below(8), pid = OK(syscall(SYS_clone, flags, 0, 0, 0, 0));
     if (pid == 0)
         for (on_cpu(cpu);;) pause();
-    children[child_count++] = (struct child){pid, RUNNING};
+    children[child_count++] = (struct child){pid, OK(syscall(SYS_pidfd_open, pid, 0)), RUNNING};
 }
 
 static struct child *some_child(void) {
@@ -53,7 +54,7 @@ static void say_child(long result) {
 static void wait_by_id(void) {
     siginfo_t info;
     long usage;
-    long kind = OR(ONE(P_ALL, P_PID, P_PGID), 9, -1), id = kind == P_ALL ? 0 : OR(kind == P_PGID && below(2) ? 0 : some_child()->pid, 0, -1);
+    long kind = OR(ONE(P_ALL, P_PID, P_PGID, P_PIDFD), 9, -1), id = kind == P_ALL ? 0 : kind == P_PIDFD ? OR(some_child()->pidfd, 0, -1, MOST_FDS) : OR(kind == P_PGID && below(2) ? 0 : some_child()->pid, 0, -1);
     memset(&info, 0x55, sizeof info);
     CALL(waitid, kind, id, TARGET(&info), BOTH(WAIT_OPTIONS, ONE(WEXITED, WEXITED, WEXITED | WNOWAIT, 0)), usage = OR(0, UNMAPPED));
     if (!usage) say(" signal %x code %x child %d status %x rest %x", info.si_signo, info.si_code, number_of(info.si_pid), info.si_status, (int)info.si_utime);

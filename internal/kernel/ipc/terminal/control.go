@@ -60,7 +60,9 @@ func (op *Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 			return nil, err
 		}
 	}
-	if tty.hungUp {
+	if tty.hungUp && op.Command == abi.TIOCSPGRP {
+		return nil, abi.ENOTTY
+	} else if tty.hungUp {
 		return nil, abi.EIO
 	} else if !onMaster && slices.Contains(ofMasters, op.Command) {
 		return nil, abi.ENOTTY
@@ -155,10 +157,7 @@ func (op *Control) change(t *node.Task, tty *terminal, onMaster bool) error {
 	case abi.TCFLSH:
 		return tty.flush(t.Node, op.Number, onMaster)
 	case abi.TCXONC:
-		if op.Number == abi.TCOOFF || op.Number == abi.TCOON {
-			tty.setStopped(t.Node, op.Number == abi.TCOOFF)
-		}
-		return refuseUnless(op.Number >= abi.TCOOFF && op.Number <= abi.TCION, abi.EINVAL)
+		return tty.controlFlow(t.Node, op.Number)
 	case abi.TIOCSWINSZ:
 		if tty.size != op.Size {
 			tty.size = op.Size
@@ -178,6 +177,25 @@ func (op *Control) change(t *node.Task, tty *terminal, onMaster bool) error {
 		tty.modes.Control = tty.modes.Control&^abi.CLOCAL | ipc.If(op.Number != 0, abi.CLOCAL)
 	default:
 		return op.changeSession(t, tty)
+	}
+	return nil
+}
+
+// controlFlow is tcflow. Only TCOON undoes TCOOFF, and it undoes nothing else.
+func (tty *terminal) controlFlow(n *node.Node, action int32) error {
+	switch action {
+	case abi.TCOOFF, abi.TCOON:
+		if off := action == abi.TCOOFF; off != tty.suspended {
+			tty.suspended = off
+			tty.setStopped(n, off)
+		}
+	case abi.TCIOFF, abi.TCION:
+		if key := tty.modes.Keys[[...]int{abi.VSTOP, abi.VSTART}[action-abi.TCIOFF]]; key != 0 && !tty.suspended && tty.watched() {
+			tty.output.Put(n, []byte{key})
+			tty.activity.Arrived()
+		}
+	default:
+		return abi.EINVAL
 	}
 	return nil
 }

@@ -79,7 +79,7 @@ func (tty *terminal) press(n *node.Node, key byte) abi.Signal {
 }
 
 func (tty *terminal) setStopped(n *node.Node, stopped bool) {
-	if !stopped && tty.stopped {
+	if stopped = stopped || tty.suspended; !stopped && tty.stopped {
 		tty.tellMaster(abi.TIOCPKT_START, abi.TIOCPKT_STOP)
 	} else if stopped && !tty.stopped {
 		tty.tellMaster(abi.TIOCPKT_STOP, abi.TIOCPKT_START)

@@ -172,6 +172,14 @@ func (s *slave) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	return len(data), nil
 }
 
+// WriteUnseen implements caps.Blind.
+func (s *slave) WriteUnseen(size int) (int, error) {
+	if s.tty.hungUp && !s.tty.lent {
+		return 0, abi.EIO
+	}
+	return 0, refuseUnless(size == 0, abi.EFAULT)
+}
+
 func (tty *terminal) writable() bool { return !tty.stopped && tty.output.Len() < queueSize }
 
 func (s *slave) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.tty.stat, nil }
@@ -182,7 +190,7 @@ func (s *slave) Inode() *abi.Stat { return &s.tty.stat }
 // Terminal is as for a master.
 func (*slave) Terminal() {}
 
-func (s *slave) Unread() (int, error) { return s.tty.input.Len(), nil }
+func (s *slave) Unread() (int, error) { return s.tty.input.Len(), refuseUnless(!s.tty.hungUp, abi.EIO) }
 
 func (s *slave) Poll(t *node.Task) caps.Readiness {
 	tty, least := s.tty, 1

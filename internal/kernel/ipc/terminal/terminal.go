@@ -80,6 +80,7 @@ type terminal struct {
 	// column is where the cursor is, and lineColumn where the line that is being typed begins.
 	column, lineColumn int
 	stopped            bool // by VSTOP or TCOOFF
+	suspended          bool // by TCOOFF
 	// held is what has been echoed since it was stopped, and the other two are the columns of that moment.
 	held                       []byte
 	stopColumn, stopLineColumn int
@@ -267,7 +268,9 @@ func (o Open) open(n *node.Node, tty *terminal) (any, error) {
 // Apply makes Open the Operation of TIOCGPTPEER.
 func (o Open) Apply(t *node.Task, d *caps.Description) (any, error) {
 	m, ok := d.File().(*master)
-	switch {
+	switch _, onSlave := d.File().(*slave); {
+	case onSlave:
+		return nil, abi.EIO
 	case !ok:
 		return nil, abi.ENOTTY
 	case !d.Cap.Rights.Has(caps.MayRead | caps.MayWrite), d.Cap.Derived: // a new root would outlive a revoke
