@@ -21,13 +21,14 @@ static const char *path(void) {
 #define MODE OR(ONE(0644, 0755, 0700, 0600, 0500, 0400, 0200, 0), 07777, 0170644, -1)
 
 static struct stat status;
+static int truncated; /* file systems differ in whether that dates a file whose size stays */
 
 static void show_status(long result) {
     if (result != 0 || !(status.st_mode & S_IFMT) || kind_of(last_fd) & (COUNTER | EPOLL | TERMINAL)) return;
     say(" mode %o", status.st_mode);
     if (!S_ISCHR(status.st_mode)) say(" links %ld", (long)status.st_nlink);
     if (S_ISREG(status.st_mode) || S_ISLNK(status.st_mode)) say(" size %ld", (long)status.st_size);
-    if (status.st_mtime < 1000 && !S_ISSOCK(status.st_mode)) say(" time %ld.%ld", (long)status.st_mtime, status.st_mtim.tv_nsec);
+    if (status.st_mtime < 1000 && !truncated && !S_ISSOCK(status.st_mode)) say(" time %ld.%ld", (long)status.st_mtime, status.st_mtim.tv_nsec);
 }
 
 static void open_something(void) {
@@ -89,7 +90,7 @@ static void name_step(void) {
     case 15: CALL(fchmodat, AT, path(), MODE); break;
     case 16: CALL(fchownat, AT, path(), ONE(0, -1), ONE(0, -1), PATH_FLAGS); break;
     case 17: CALL(utimensat, AT, path(), SOURCE(two_times()), PATH_FLAGS); break;
-    case 18: CALL(truncate, path(), OFFSET); break;
+    case 18: truncated |= CALL(truncate, path(), OFFSET) == 0; break;
     case 19: CALL(statx, AT, path(), OR(SOME(AT_SYMLINK_NOFOLLOW, AT_STATX_DONT_SYNC), AT_STATX_SYNC_TYPE, UNKNOWN_FLAG), OR(STATX_BASIC_STATS, 0, INT_MIN), TARGET(got)); break;
     case 20: CALL(statfs, path(), TARGET(got)); break;
     case 21: CALL(setxattr, path(), XATTR, SOURCE(data), OR(ONE(1, 100), 0, 65537), OR(ONE(0, 0, XATTR_CREATE, XATTR_REPLACE), 4)); break;
