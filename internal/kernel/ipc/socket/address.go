@@ -56,12 +56,13 @@ const familySize = 2
 // ParseAddress reads a struct sockaddr. What is wrong with one depends on the socket that it is given to: see check.
 func ParseAddress(given []byte) Address {
 	var b [abi.SockaddrStorageSize]byte
-	a := Address{size: copy(b[:], given), Family: int(le.Uint16(b[:]))}
+	a := Address{omitted: len(b) - copy(b[:], given)}
+	a.Family = int(le.Uint16(b[:]))
 	switch a.Family {
 	case abi.AF_NETLINK:
 		a.portID = le.Uint32(b[4:])
 	case abi.AF_UNIX:
-		if a.size > familySize && a.size <= abi.SockaddrUnSize {
+		if a.size() > familySize && a.size() <= abi.SockaddrUnSize {
 			a.Path = string(given[familySize:])
 		}
 		if a.InTree() {
@@ -76,8 +77,10 @@ func ParseAddress(given []byte) Address {
 	return a
 }
 
+func (a Address) size() int { return abi.SockaddrStorageSize - a.omitted }
+
 // unspecified reports whether a guest has given AF_UNSPEC.
-func (a Address) unspecified() bool { return a.size >= familySize && a.Family == abi.AF_UNSPEC }
+func (a Address) unspecified() bool { return a.size() >= familySize && a.Family == abi.AF_UNSPEC }
 
 // check refuses what a guest has given, unless it is a whole address of a family.
 func (a Address) check(family int) (Address, error) {
@@ -89,14 +92,14 @@ func (a Address) check(family int) (Address, error) {
 		least = abi.SockaddrIn6Size - 4 // the scope may be left off
 	}
 	switch {
-	case a.size < least, family == abi.AF_UNIX && a.size > abi.SockaddrUnSize, a.Family != family && least == familySize:
+	case a.size() < least, family == abi.AF_UNIX && a.size() > abi.SockaddrUnSize, a.Family != family && least == familySize:
 		return a, abi.EINVAL
 	case a.Family != family:
 		return a, abi.EAFNOSUPPORT
 	case a.Unfound != 0:
 		return a, a.Unfound
 	}
-	a.size = 0
+	a.omitted = 0
 	return a, nil
 }
 

@@ -246,7 +246,7 @@ func (s *socket) breakOff(n *node.Node) {
 
 func (op *Connect) begin(t *node.Task, s *socket) error {
 	switch {
-	case op.To.size < familySize:
+	case op.To.size() < familySize:
 		return abi.EINVAL
 	case s.udp(): // it has a port from now on, whatever comes of the call
 		if err := op.binder.ensure(t, s); err != nil {

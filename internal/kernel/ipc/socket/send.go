@@ -99,7 +99,7 @@ func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
 			return 0, err
 		}
 	}
-	if op.To != nil && (s.unix() && op.To.size == 0 || s.family == abi.AF_INET6 && op.To.unspecified()) {
+	if op.To != nil && (s.unix() && op.To.size() == 0 || s.family == abi.AF_INET6 && op.To.unspecified()) {
 		op.To = nil
 	}
 	count, err := op.transmit(t, s, status)
