@@ -5,8 +5,8 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/inotify.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
@@ -15,6 +15,8 @@
 #ifndef __riscv /* To pin a process on the host would only make it wait for a core. */
 #define on_cpu(n) ((void)(n))
 #endif
+
+#define MOST_FDS 100
 
 /* ---- The transcript ---- */
 
@@ -64,14 +66,31 @@ static long say_result(long result) {
 
 static void (*before_call)(void);
 
+static void limit_descriptors(rlim_t most) {
+    struct rlimit limit;
+    OK(getrlimit(RLIMIT_NOFILE, &limit));
+    limit.rlim_cur = most < limit.rlim_max ? most : limit.rlim_max;
+    OK(setrlimit(RLIMIT_NOFILE, &limit));
+}
+
+/* Linux holds all the descriptors that a user's programs have in flight against the sender's limit. That says nothing of this story. */
+static long make_call(long number, const long *x) {
+    if (before_call) before_call();
+    for (;; sleep_ms(1)) {
+        if (number == SYS_sendmsg) limit_descriptors(RLIM_INFINITY);
+        long result = syscall(number, x[0], x[1], x[2], x[3], x[4], x[5]), error = errno;
+        if (number == SYS_sendmsg) limit_descriptors(MOST_FDS);
+        if (result != -1 || error != ETOOMANYREFS) return errno = error, result;
+    }
+}
+
 /* CALL(name, arguments...) makes a call and prints its result. QUIET leaves that to its caller. */
 #define QUIET(name, ...) QUIET_(SYS_##name, #name, __VA_ARGS__, 0, 0, 0, 0, 0)
 #define QUIET_(number, name, a, b, c, d, e, f, ...) ({ \
     long x_[6]; \
     say("%s%s", printed && lines[printed - 1] != '\n' ? "; " : "", name); \
     x_[0] = (long)(a), x_[1] = (long)(b), x_[2] = (long)(c), x_[3] = (long)(d), x_[4] = (long)(e), x_[5] = (long)(f); \
-    if (before_call) before_call(); \
-    syscall(number, x_[0], x_[1], x_[2], x_[3], x_[4], x_[5]); })
+    make_call(number, x_); })
 #define CALL(...) say_result(QUIET(__VA_ARGS__))
 
 /* ---- Numbers ---- */
@@ -146,8 +165,6 @@ static struct iovec *pieces(char *of) {
 #define PIECES OR(ONE(1, 2, 3), 0, -1, 1025)
 
 /* ---- Descriptors ---- */
-
-#define MOST_FDS 100
 
 enum {
     FILE_ = 1, MEMFD = 2, DIRECTORY = 4, PLACE = 8, PIPE = 0x10, DEVICE = 0x20, COUNTER = 0x40, EPOLL = 0x80,

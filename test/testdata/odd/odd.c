@@ -19,7 +19,6 @@
 #include <linux/capability.h>
 #include <net/if.h>
 #include <sys/mount.h>
-#include <sys/resource.h>
 
 static const struct subject {
     const char *name;
@@ -61,7 +60,7 @@ static void play(const struct subject *subject, long seed) {
     OK(syscall(SYS_capset, &(struct __user_cap_header_struct){_LINUX_CAPABILITY_VERSION_3, 0}, (struct __user_cap_data_struct[2]){0}));
     OK(setsid());
     OK(syscall(SYS_close_range, 3, ~0U, 0));
-    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){MOST_FDS, MOST_FDS}));
+    limit_descriptors(MOST_FDS);
     OK(setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}));
     begin_story(seed);
     if (subject->begin) subject->begin();

@@ -1,5 +1,4 @@
 /* Waits for children of every sort. Each change of a child is awaited with WNOWAIT, so the next call finds it complete. */
-#include <sys/resource.h>
 
 static struct child {
     pid_t pid;

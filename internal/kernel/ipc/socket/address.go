@@ -18,10 +18,10 @@ type Address struct {
 	// Unfound is why the caller could not. That is an error only for a socket that has a use for the address.
 	Unfound abi.Errno
 
-	size   int // as the guest gave it, until the address has been checked
-	ip     ip
-	port   uint16
-	portID uint32 // of netlink
+	omitted int // how much of a struct sockaddr_storage the guest has not given, until the address has been checked
+	ip      ip
+	port    uint16
+	portID  uint32 // of netlink
 }
 
 // ip is an IPv6 address, or an IPv4 address mapped to one.
