@@ -15,9 +15,13 @@ The first form of this fix failed `TestFilesThatAreOverwrittenInUseStayRight`: a
 
 **Not chosen.** To fail for a job's file of which no copy is left: the claim also lists those of jobs that have ended, and one lost job must not bar the others. To fail if second copies do not fit in their quarter of the disk: 0.2.0 allows such chips.
 
-**Left.** A copied chip of one host has no claim until its first census. If its `files/` is gone too, `up` does not know what to copy (`test/open/bi3-restored-chip-misses-second-copies`). `up` could take that census. That was not tried.
+**A restored chip.** A copied chip of one host has no claim until its first census, and one that is put back can find a claim that has given its files up. With `files/` gone too, `up` did not know what to copy.
+So `up` now looks for the store's unclaimed files in each kernel's last checkpoint, the log behind it, and the messages that come meanwhile (`control/chip/reclaim.go`). What it finds is claimed and copied.
+A whole census was not chosen. It needs room for two checkpoints of each kernel, so `up` would wait five minutes on a full disk, and it frees files, which a look must not.
+To look only when there is no claim was not chosen either: on another file system than the store's, a restored chip can get its old inode number, and so the later claim.
+This costs `up` a listing of the store, and one more reading of the checkpoints if that has files of others.
 
-**Test.** `TestUpMakesMissingCopiesAgain`, `TestUpFailsForACopyThatItCannotMend` and `TestUpMendsAnUnusedFileOfTheImageOnEveryHost`.
+**Test.** `TestUpMakesTheSecondCopiesOfARestoredChip`, `TestUpMakesMissingCopiesAgain`, `TestUpFailsForACopyThatItCannotMend` and `TestUpMendsAnUnusedFileOfTheImageOnEveryHost`.
 
 **Cost.** `up` of an existing chip reads all of the image from each host's disk. With Debian's 600 MB, on two cores of a crowded machine, it took 3 and 6 s, where it had taken 0.1 and 0.5 s.
 This fix caused bw3 and bw5.

@@ -97,5 +97,8 @@ func (c *Chip) UpToStay(ctx context.Context) error {
 	if err := c.awaitSettled(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(c.verifyCopies(ctx), c.verifyDisks(ctx)) // a file that is beyond repair must not keep the logs from being mended
+	if err := cmp.Or(c.verifyCopies(ctx), c.verifyDisks(ctx)); err != nil { // a file that is beyond repair must not keep the logs from being mended
+		return err
+	}
+	return c.verifyClaim(ctx)
 }

@@ -40,6 +40,10 @@ const (
 	stopStocking censusStep = "stop stocking"
 	// dropRest has a host and its instances give up all files but some.
 	dropRest censusStep = "drop"
+
+	// siftAsItIs and tellFound are the steps of findNeeds, which saves and drops nothing.
+	siftAsItIs censusStep = "sift"
+	tellFound  censusStep = "tell"
 )
 
 // A censusMessage asks for a step, or answers that.

@@ -18,6 +18,8 @@ import (
 	"rookery/internal/wait"
 )
 
+var errNotAllRunning = errors.New("not all kernels are running")
+
 // hostCensus is a host's part in one.
 type hostCensus struct {
 	chip      *Chip
@@ -33,8 +35,12 @@ type hostCensus struct {
 func (c *Chip) takePartAsHost(ctx context.Context, conn io.ReadWriter) {
 	h := &hostCensus{chip: c}
 	takePart(ctx, conn, h.do)
+	h.end()
+}
+
+func (h *hostCensus) end() {
 	if h.review != nil {
-		os.Remove(c.sieveFile())
+		os.Remove(h.chip.sieveFile())
 		h.review.Close()
 	}
 }
@@ -50,7 +56,7 @@ func (h *hostCensus) do(ctx context.Context, step censusMessage) (answer censusM
 	case (h.review == nil) != (step.Step == listFiles):
 		return answer, fmt.Errorf("a census cannot %s now", step.Step)
 	case (step.Step == awaitFirst || step.Step == awaitSecond) && len(step.Checkpoints) < c.Kernels():
-		return answer, errors.New("not all kernels are running")
+		return answer, errNotAllRunning
 	}
 	switch step.Step {
 	case listFiles:
@@ -128,8 +134,12 @@ func (h *hostCensus) saveFirst(listed store.Needs) (censusMessage, error) {
 	return answer, err
 }
 
+func (h *hostCensus) writeSieve(files store.Needs) error {
+	return replaceFile(h.chip.sieveFile(), string(sieve.Of(maps.Keys(files))))
+}
+
 func (h *hostCensus) askInstancesAbout(files store.Needs, step censusStep) (censusMessage, error) {
-	if err := replaceFile(h.chip.sieveFile(), string(sieve.Of(maps.Keys(files)))); err != nil {
+	if err := h.writeSieve(files); err != nil {
 		return censusMessage{}, err
 	}
 	return askAll(h.instances, censusMessage{Step: step})

@@ -54,26 +54,19 @@ func (i *instanceCensus) end() {
 }
 
 func (i *instanceCensus) do(ctx context.Context, step censusMessage) (answer censusMessage, err error) {
-	if (i.census == nil) != (step.Step == saveFirst) {
+	if (i.census == nil) != (step.Step == saveFirst || step.Step == siftAsItIs) {
 		return answer, fmt.Errorf("a census cannot %s now", step.Step)
 	}
 	switch step.Step {
 	case saveFirst:
-		if i.sieve, err = i.chip.mapSieve(); err == nil {
-			i.on(func(n *replica.Node) { i.census, err = n.BeginFileCensus(i.listener(i.heard)) })
-		}
-		if err == nil {
+		if err = i.begin(); err == nil {
 			answer.Checkpoints, err = i.save(ctx, func() (err error) {
 				i.checkpoints, err = i.census.Checkpoints()
 				return err
 			})
 		}
 	case awaitFirst:
-		for _, k := range i.checkpoints {
-			err = errors.Join(err, k.Show(func(data []byte) { i.sieve.Sift(data, i.saved) }, i.listener(i.saved)))
-			k.Close()
-		}
-		if i.checkpoints = nil; err == nil {
+		if err = i.siftCheckpoints(); err == nil {
 			err = i.await(ctx, func() bool { return i.census.HasCheckpoints(step.Checkpoints) })
 		}
 	case saveAgain:
@@ -91,8 +84,40 @@ func (i *instanceCensus) do(ctx context.Context, step censusMessage) (answer cen
 		if i.sieve, err = i.chip.mapSieve(); err == nil {
 			i.forget()
 		}
+	case siftAsItIs:
+		if err = i.begin(); err == nil {
+			var showEntries func(replica.Listener)
+			i.on(func(*replica.Node) {
+				i.checkpoints, err = i.census.Checkpoints()
+				showEntries = i.census.Entries()
+			})
+			showEntries(i.listener(i.saved))
+			err = errors.Join(err, i.siftCheckpoints())
+		}
+	case tellFound:
+		i.on(func(*replica.Node) {
+			answer.Checkpoints, err = i.census.Saved()
+			maps.Copy(i.saved, i.heard)
+		})
+		answer.Found = i.saved
 	}
 	return answer, err
+}
+
+func (i *instanceCensus) begin() (err error) {
+	if i.sieve, err = i.chip.mapSieve(); err == nil {
+		i.on(func(n *replica.Node) { i.census, err = n.BeginFileCensus(i.listener(i.heard)) })
+	}
+	return err
+}
+
+func (i *instanceCensus) siftCheckpoints() (err error) {
+	for _, k := range i.checkpoints {
+		err = errors.Join(err, k.Show(func(data []byte) { i.sieve.Sift(data, i.saved) }, i.listener(i.saved)))
+		k.Close()
+	}
+	i.checkpoints = nil
+	return err
 }
 
 // forget has the process let go of the files in the sieve. Each keeps its room on the disk until it is unmapped, which takes a collection.

@@ -3,6 +3,9 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/machine"
 	"rookery/internal/replication/diskio"
@@ -16,6 +19,8 @@ import (
 //
 // A message that is in neither end's first checkpoint is taken before the second, and is heard then. A copy of a disk that lacks the first
 // checkpoint ends before the second, so it wins no recovery, and no seat has the entries that would continue it. spec/census is the model.
+//
+// Whoever frees nothing needs no new checkpoint: Checkpoints and Entries on all Nodes, and then Saved, show at least all that is known.
 type FileCensus struct {
 	n       *Node
 	leaders map[*leader]uint64 // with the least index of the checkpoint that is wanted
@@ -82,14 +87,32 @@ type OpenCheckpoint struct {
 	chain      diskio.File
 }
 
-// Checkpoints opens those that Saved has just told of. The caller closes what it returns, even with an error.
+// Checkpoints opens the latest, which are those that Saved has just told of. The caller closes what it returns, even with an error.
 func (c *FileCensus) Checkpoints() (all []OpenCheckpoint, err error) {
 	defer diskio.Catch(&err)
 	for l := range c.leaders {
-		base := l.g.store.Log.Base
-		all = append(all, OpenCheckpoint{base, l.g.store.OpenChain(base.Chain)})
+		if base := l.g.store.Log.Base; base.Size > 0 {
+			all = append(all, OpenCheckpoint{base, l.g.store.OpenChain(base.Chain)})
+		}
 	}
 	return all, nil
+}
+
+// Entries returns a function that shows the messages which the kernels have taken since those checkpoints. Any goroutine may call it.
+func (c *FileCensus) Entries() (show func(hear Listener)) {
+	var entries []*pb.Entry
+	for l := range c.leaders {
+		entries = slices.Concat(entries, l.g.store.Log.Since(l.g.store.Log.Base.Index))
+	}
+	return func(hear Listener) {
+		for _, e := range slices.DeleteFunc(entries, func(e *pb.Entry) bool { return !isWindow(e) }) {
+			for _, in := range windowOf(e).inputs {
+				if in.kind == inputMessage {
+					hear(in.from, in.payload)
+				}
+			}
+		}
+	}
 }
 
 // Show shows all the bytes that the machine has saved, and the messages that it had yet to deliver.
