@@ -26,6 +26,9 @@ const First = "0.1.0"
 // Second is the release whose `export` left some things out.
 const Second = "0.2.0"
 
+// Third is the release whose `export` knew a job's volumes only by name.
+const Third = "0.3.0"
+
 // Version is Name and a hash of the source, as in 0.4.0+5f3a9c0e12d47b86.
 var Version = sync.OnceValue(func() string {
 	sum, err := hashSource(rookery.Source)
@@ -62,6 +65,9 @@ func IsFirst(version string) bool { return !strings.Contains(version, "+") }
 
 // IsSecond reports whether it comes from release Second.
 func IsSecond(version string) bool { return strings.HasPrefix(version, Second+"+") }
+
+// IsThird reports whether it comes from release Third.
+func IsThird(version string) bool { return strings.HasPrefix(version, Third+"+") }
 
 // Describe words a chip's or a host's version for the user.
 func Describe(version string) string {

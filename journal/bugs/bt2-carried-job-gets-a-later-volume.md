@@ -6,8 +6,17 @@
 
 **Cause.** Volumes were matched by name alone.
 
-**Fix.** The kernel asks the registrar which are still there, by number. An upgrade from 0.2.0 looks for `ESTALE` at each mount point.
+**Fix.** The kernel asks the registrar which are still there, by number. The kernels of 0.2.0 and 0.3.0 cannot, so an upgrade enters each job that has volumes, on its copy of the chip, and reads `/proc/self/mountinfo`.
+A volume's device number is never used again, so a job had today's volume of a name only if it has that device mounted. The archive of 0.3.0 is written anew only if some job had not.
+A job of 0.3.0 that cannot be entered is named, and `cp` finds none of its volumes.
 
-**Test.** `TestACarriedJobGetsNoLaterVolume`.
+**A first fix** looked for `ESTALE` at each mount point. It passed over jobs with no file system of their own, which are all those with `--dir`, and volumes within other mounts.
+It was also forgotten that 0.3.0 has the bug in its own `export`, on which its upgrade relied.
 
-**Still open,** by reading: an upgrade from 0.2.0 goes by name if the job has no file system of its own, or if the volume is mounted within a folder or another volume.
+**Not chosen.** To compare the time of a volume's top with the job's end: no archive has the latter, and clocks can be wrong.
+
+**Left.** An archive that 0.3.0 itself has exported has only the names, so no later release can tell. It shows the later volume to `cp`, and loses nothing.
+
+**Test.** `TestACarriedJobGetsNoLaterVolume`, `TestAJobWithNoFilesOfItsOwnGetsNoLaterVolumeInAnUpgrade` and `TestAJobThatTheThirdReleaseHasImportedGetsNoLaterVolume`.
+
+**Cost.** Copies of three more messages and of the frame of 0.3.0 (`control/upgrade/third.go`), since a visitor waits for the servers of the job's folders until one has come and left.

@@ -8,6 +8,7 @@
 
 **Fix.** `ListOwn` takes such a name for a mount point, and goes on.
 
-**Test.** `TestAJobWhoseVolumesAreRemovedIsUpgraded`.
+That left a job which had also moved the mount: it was refused with 3, or lost in silence what it had since made at the mount's first path.
+Now the removed volumes are known by their devices ([bt2](bt2-carried-job-gets-a-later-volume.md)), and leave the view with all that was mounted in them. So it no longer matters which dead mount point was whose.
 
-**Still open,** by reading: if the job has also moved that mount, and a later volume has taken the name, the job is named and the status is 3.
+**Test.** `TestAJobWhoseVolumesAreRemovedIsUpgraded` and `TestAJobThatHasMovedItsRemovedVolumesIsCarried`.

@@ -1,6 +1,7 @@
 package chipfiles
 
 import (
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -23,14 +24,20 @@ func (p *Proxy) Identify(file string) (FileID, error) {
 	return FileID{st.Device, st.Inode}, err
 }
 
-// IsRemoved reports whether the volume that is mounted at a path has been removed.
-func (p *Proxy) IsRemoved(point string) (removed bool, _ error) {
-	p.callLstat(point, func(_ int64, _ []byte, errno error) error {
-		removed = errno == abi.ESTALE
-		return nil
-	})
-	err := p.flush()
-	return removed, err
+// MountedDevices lists those of the program's mounts. A volume keeps its device when it is removed, and no later one gets that.
+func (p *Proxy) MountedDevices() (devices []uint64, _ error) {
+	var table strings.Builder
+	if err := p.readToEnd("/proc/self/mountinfo", &table); err != nil {
+		return nil, err
+	}
+	for line := range strings.Lines(table.String()) {
+		var id, parent, major, minor uint32
+		if _, err := fmt.Sscanf(line, "%d %d %d:%d", &id, &parent, &major, &minor); err != nil {
+			return nil, fmt.Errorf("the mount %q: %w", line, err)
+		}
+		devices = append(devices, abi.Device(major, minor))
+	}
+	return devices, nil
 }
 
 // An OwnTree is the listing of one of a job's own file systems. It is for a chip whose kernels cannot list that themselves.

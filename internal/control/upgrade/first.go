@@ -201,7 +201,7 @@ func decodeFirst(payload []byte) (any, error) {
 
 // UnusedJobID implements backup.Source.
 func (o *oldChip) UnusedJobID(ctx context.Context, kernel int) (message.JobID, error) {
-	a, err := firstwire.Attach(ctx, o.chip.State, kernel)
+	a, err := o.attach(ctx, kernel)
 	if err != nil {
 		return 0, err
 	}
@@ -229,7 +229,7 @@ func (*oldChip) ChangedFolders() []string                                       
 
 // ReadJob implements backup.Source.
 func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
-	a, err := firstwire.Attach(ctx, o.chip.State, int(uint64(id)%uint64(o.chip.Kernels())))
+	a, err := o.attach(ctx, int(uint64(id)%uint64(o.chip.Kernels())))
 	if err != nil {
 		return nil, err
 	}

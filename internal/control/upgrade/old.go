@@ -22,6 +22,7 @@ import (
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/client"
+	"rookery/internal/control/upgrade/firstwire"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/release"
 	"rookery/internal/storage/hostfile"
@@ -37,7 +38,7 @@ type oldChip struct {
 
 	path string // of the binary
 	chip *chip.Chip
-	// bareImage is an empty folder, for the jobs that read a chip of release.Second.
+	// bareImage is an empty folder, for the jobs that read a chip of release.Second or release.Third.
 	bareImage string
 }
 
@@ -83,6 +84,14 @@ func versionOf(ctx context.Context, binary, like string) (string, error) {
 	}
 	version, _, _ := strings.Cut(rest, ",")
 	return version, nil
+}
+
+func (o *oldChip) attach(ctx context.Context, kernel int) (*firstwire.Attachment, error) {
+	frames := firstwire.FirstFrames
+	if release.IsThird(o.chip.Build) {
+		frames = firstwire.ThirdFrames
+	}
+	return firstwire.Attach(ctx, o.chip.State, kernel, frames)
 }
 
 func (o *oldChip) isRunning() bool { return hasProcesses(o.chip.State) }
@@ -150,7 +159,11 @@ func (o *oldChip) export(ctx context.Context, path string, endJobs bool, say fun
 	if release.IsSecond(o.chip.Build) {
 		return o.exportSecond(ctx, path, endJobs, say)
 	}
-	return o.runExport(ctx, path, endJobs, say)
+	err := o.runExport(ctx, path, endJobs, say)
+	if err == nil && release.IsThird(o.chip.Build) {
+		err = o.amendThird(ctx, path, say)
+	}
+	return err
 }
 
 func (o *oldChip) runExport(ctx context.Context, path string, endJobs bool, say func(string)) error {

@@ -47,12 +47,7 @@ type amender struct {
 
 // exportSecond is export for that release. It keeps what it needs meanwhile beside the archive.
 func (o *oldChip) exportSecond(ctx context.Context, path string, endJobs bool, say func(string)) error {
-	o.bareImage = filepath.Join(filepath.Dir(path), "no-image")
-	var volumes []message.Volume
-	if err := errors.Join(os.MkdirAll(o.bareImage, 0o700), os.Chmod(o.bareImage, 0o755), o.run(ctx, &volumes, "volume list", "--json")); err != nil {
-		return err
-	}
-	tops, err := o.visitVolumes(ctx, volumes)
+	tops, err := o.visitVolumes(ctx, filepath.Dir(path))
 	if err != nil {
 		return err
 	}
@@ -68,7 +63,12 @@ func (o *oldChip) exportSecond(ctx context.Context, path string, endJobs bool, s
 }
 
 // visitVolumes gives the unused ones to noOwner. It returns the ids of their tops, and of /var/tmp, by their paths in an archive.
-func (o *oldChip) visitVolumes(ctx context.Context, volumes []message.Volume) (map[string]chipfiles.FileID, error) {
+func (o *oldChip) visitVolumes(ctx context.Context, scratch string) (map[string]chipfiles.FileID, error) {
+	o.bareImage = filepath.Join(scratch, "no-image")
+	var volumes []message.Volume
+	if err := errors.Join(os.MkdirAll(o.bareImage, 0o700), os.Chmod(o.bareImage, 0o755), o.run(ctx, &volumes, "volume list", "--json")); err != nil {
+		return nil, err
+	}
 	jobs, err := o.Jobs(ctx)
 	if err != nil {
 		return nil, err

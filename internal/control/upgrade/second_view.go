@@ -21,6 +21,7 @@ import (
 	"rookery/internal/control/chipfiles"
 	"rookery/internal/control/upgrade/firstwire"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/release"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/image"
 )
@@ -99,7 +100,7 @@ func (o *oldChip) askSecond(ctx context.Context, kernel uint64, name string, m a
 
 // openSecond is askSecond, and leaves the attachment open.
 func (o *oldChip) openSecond(ctx context.Context, kernel uint64, name string, m any) (*firstwire.Attachment, []byte, error) {
-	a, err := firstwire.Attach(ctx, o.chip.State, int(kernel%uint64(o.chip.Kernels())))
+	a, err := o.attach(ctx, int(kernel%uint64(o.chip.Kernels())))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -111,7 +112,10 @@ func (o *oldChip) openSecond(ctx context.Context, kernel uint64, name string, m 
 	return a, answer, err
 }
 
-func peekAt(id message.JobID) secondAttach {
+func (o *oldChip) peekAt(id message.JobID) any {
+	if release.IsThird(o.chip.Build) {
+		return thirdAttach{Job: uint64(id), InOrder: true, Peek: true}
+	}
 	return secondAttach{Job: uint64(id), InOrder: true, Peek: true}
 }
 
@@ -131,7 +135,7 @@ func (o *oldChip) withRoom(ctx context.Context, jobs []message.Job, use func() e
 		if finished[j.Kernel]++; finished[j.Kernel] < secondMostFinished {
 			continue
 		}
-		a, _, err := o.openSecond(ctx, uint64(j.ID), firstMessages+"Attach", peekAt(j.ID))
+		a, _, err := o.openSecond(ctx, uint64(j.ID), firstMessages+"Attach", o.peekAt(j.ID))
 		if err != nil {
 			return err
 		}
@@ -145,16 +149,35 @@ func (o *oldChip) withRoom(ctx context.Context, jobs []message.Job, use func() e
 	return use()
 }
 
+var errNoStart = errors.New("its kernel does not say what it has mounted")
+
+// askStart decodes the beginning of what a job's kernel says to one who peeks.
+func (o *oldChip) askStart(ctx context.Context, id message.JobID, attached any) error {
+	answer, err := o.askSecond(ctx, uint64(id), firstMessages+"Attach", o.peekAt(id))
+	if err == nil && (!hasTag(answer, firstMessages+"Attached") || firstwire.DecodeStart(answer[4:], attached) != nil) {
+		return errNoStart
+	}
+	return err
+}
+
+// desert serves a folder and leaves it. A job that enters another waits for the servers of its folders, unless the last has left for good.
+func (o *oldChip) desert(ctx context.Context, folder secondFolder) error {
+	var serve any = secondServe{Folder: folder}
+	if release.IsThird(o.chip.Build) {
+		serve = thirdServe{Folder: folder, Top: folder.Top}
+	}
+	_, err := o.askSecond(ctx, folder.Account, "rookery/internal/kernel/fs/foldermsg.Serve", serve)
+	return err
+}
+
 // readView is backup.Source's ReadView. A job that cannot be entered or listed is named, and has no view.
 func (a *amender) readView(id message.JobID, succeeded bool) error {
 	ctx, o := a.ctx, a.copy
-	answer, err := o.askSecond(ctx, uint64(id), firstMessages+"Attach", peekAt(id))
-	if err != nil {
-		return err
-	}
 	var attached secondAttached
-	if !hasTag(answer, firstMessages+"Attached") || firstwire.DecodeStart(answer[4:], &attached) != nil || attached.Start == nil {
-		return errors.New("its kernel does not say what it has mounted")
+	if err := o.askStart(ctx, id, &attached); err != nil {
+		return err
+	} else if attached.Start == nil {
+		return errNoStart
 	}
 	start := attached.Start
 	if start.In != 0 || start.IsEmulated {
@@ -162,20 +185,24 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 	}
 	view, tops, bases := start.describe(o.chip.Image)
 	view.SavesImage = start.SaveImage != "" && succeeded
-	if len(tops) == 0 {
+	if len(tops) == 0 && !slices.ContainsFunc(view.Volumes, func(m message.Mount) bool { return slices.Contains(a.used, m.Volume) }) {
 		_, err := backup.BeginView(a.to, view, a.used)
 		return err
 	}
 	for _, m := range start.Mounts {
-		// A job that enters another waits for the servers of its folders, unless the last has left for good.
 		if m.Dir != "" {
-			if _, err := o.askSecond(ctx, m.Live.Account, "rookery/internal/kernel/fs/foldermsg.Serve", secondServe{Folder: m.Live}); err != nil {
+			if err := o.desert(ctx, m.Live); err != nil {
 				return err
 			}
 		}
 	}
 	var own *backup.ViewSink
 	read := func(p *chipfiles.Proxy) (err error) {
+		devices, err := p.MountedDevices()
+		if err != nil {
+			return err
+		}
+		dropRemoved(&view, func(volume string) bool { return isRemoved(volume, a.tops, devices) })
 		trees, points := make([]*chipfiles.OwnTree, len(tops)), map[string]chipfiles.FileID{}
 		for i, top := range tops {
 			if trees[i], err = p.ListOwn(top); err != nil {
@@ -184,14 +211,6 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 			maps.Copy(points, trees[i].Mounts)
 		}
 		view.MoveMounts(start.findMounts(points, a.tops), start.Var)
-		for point, top := range points {
-			if top == (chipfiles.FileID{}) && !slices.Contains(view.Covered(), point) {
-				return fmt.Errorf("it has moved a mount to %s, which is gone, and the old release does not tell which that was", point)
-			}
-		}
-		if err := forgetRemoved(p, &view); err != nil {
-			return err
-		}
 		own, err = backup.BeginView(a.to, view, a.used)
 		for i := 0; i < len(trees) && err == nil; i++ {
 			var base *image.Tree
@@ -207,7 +226,7 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 		}
 		return err
 	}
-	err = o.withRoom(ctx, a.jobs, func() error { return o.enterFinished(ctx, id, read) })
+	err := o.withRoom(ctx, a.jobs, func() error { return o.enterFinished(ctx, id, read) })
 	switch {
 	case own != nil:
 		for _, note := range own.Notes {
@@ -221,19 +240,19 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 	return err
 }
 
-// forgetRemoved looks at each volume whose path leads through no other, and through no folder: those may be stale themselves.
-func forgetRemoved(p *chipfiles.Proxy, view *message.View) error {
-	for _, m := range view.Volumes {
-		if backup.IsCovered(*view, filepath.Dir(m.Guest)) {
-			continue
-		}
-		if removed, err := p.IsRemoved(m.Guest); err != nil {
-			return err
-		} else if removed {
-			view.ForgetVolume(m.Volume)
-		}
-	}
-	return nil
+// isRemoved reports whether a job that has some devices mounted had another volume than the one that now has a name, if any.
+func isRemoved(volume string, tops map[string]chipfiles.FileID, devices []uint64) bool {
+	top, exists := tops[archive.VolumesDir+volume]
+	return !exists || !slices.Contains(devices, top.Device)
+}
+
+// dropRemoved takes removed volumes out of a view, with all that was mounted in them. So they hide nothing that the job has made
+// where they were first, if it has moved them.
+func dropRemoved(view *message.View, isRemoved func(volume string) bool) {
+	removed := slices.DeleteFunc(slices.Clone(view.Volumes), func(m message.Mount) bool { return !isRemoved(m.Volume) })
+	isLost := func(point string) bool { return backup.IsCovered(message.View{Volumes: removed}, point) }
+	view.Volumes = slices.DeleteFunc(view.Volumes, func(m message.Mount) bool { return isLost(m.Guest) })
+	view.Folders = slices.DeleteFunc(view.Folders, isLost)
 }
 
 // findMounts tells which of the job's mounts is at each of some points, for View.MoveMounts. tops are as visitVolumes gives them.
@@ -241,8 +260,8 @@ func (s *secondStart) findMounts(points, tops map[string]chipfiles.FileID) map[s
 	// A folder is known only by its device, so it takes the first point that has that.
 	wanted, places := map[string]chipfiles.FileID{"/var/tmp": tops["/var/tmp"]}, map[string]string{}
 	for _, m := range s.Mounts {
-		if m.Volume != "" {
-			wanted[m.Guest] = tops[archive.VolumesDir+m.Volume]
+		if top, exists := tops[archive.VolumesDir+m.Volume]; exists {
+			wanted[m.Guest] = top
 		} else if m.Dir != "" {
 			major, minor := abi.SplitDevice(m.Live.Top.Device)
 			wanted[m.Guest] = chipfiles.FileID{Device: abi.Device(major|1<<11, minor)}

@@ -1,4 +1,4 @@
-// Package firstwire speaks to a kernel of the first release, or of the second, as their clients do: its sockets, the frames of an
+// Package firstwire speaks to a kernel of the first three releases as their clients do: its sockets, the frames of an
 // attachment, and the encoding of messages. It imports nothing of Rookery's, so that all of those are free to change.
 package firstwire
 
@@ -22,11 +22,54 @@ import (
 
 // A frame carries the next messages of a channel, and says where its sender stands. Messages count from 1.
 type frame struct {
-	Kind                                         uint8
-	Kernel, Peer, Flags, Term, Stamp             uint64
-	Taken, Got, Acked, First, Token, TakenDigest uint64
-	Messages                                     [][]byte
-	Failure                                      string
+	Head frameHead
+	Body frameBody
+}
+
+type frameHead struct {
+	Kind                             uint8
+	Kernel, Peer, Flags, Term, Stamp uint64
+	Taken, Got, Acked, First, Token  uint64
+}
+
+type frameBody struct {
+	TakenDigest uint64
+	Messages    [][]byte
+	Failure     string
+}
+
+// A thirdFrame also counts the passes over a stream. Zeros there have each request to rewind obeyed, as before.
+type thirdFrame struct {
+	Head            frameHead
+	Pass, HeardPass uint64
+	Body            frameBody
+}
+
+// Frames says which an attachment uses.
+type Frames int
+
+// These are those of the first two releases, and of the third.
+const (
+	FirstFrames Frames = iota
+	ThirdFrames
+)
+
+func (kind Frames) encode(head frameHead, body frameBody) []byte {
+	if kind == ThirdFrames {
+		return Append(nil, thirdFrame{Head: head, Body: body})
+	}
+	return Append(nil, frame{head, body})
+}
+
+func (kind Frames) decode(data []byte) (frameHead, frameBody, error) {
+	if kind == ThirdFrames {
+		var f thirdFrame
+		err := Decode(data, &f)
+		return f.Head, f.Body, err
+	}
+	var f frame
+	err := Decode(data, &f)
+	return f.Head, f.Body, err
 }
 
 const (
@@ -50,6 +93,7 @@ const (
 // through take-overs and restarts. It is for one goroutine, and does its work only during calls.
 type Attachment struct {
 	sockets     string
+	kind        Frames
 	kernel      int
 	peer, token uint64
 
@@ -65,8 +109,8 @@ type Attachment struct {
 }
 
 // Attach returns when a kernel of the running chip in a state folder has issued an attachment.
-func Attach(ctx context.Context, state string, kernel int) (*Attachment, error) {
-	a := &Attachment{sockets: filepath.Join(state, "sockets"), kernel: kernel, token: rand.Uint64() | 1, pokes: time.NewTicker(pokeEvery)}
+func Attach(ctx context.Context, state string, kernel int, kind Frames) (*Attachment, error) {
+	a := &Attachment{sockets: filepath.Join(state, "sockets"), kind: kind, kernel: kernel, token: rand.Uint64() | 1, pokes: time.NewTicker(pokeEvery)}
 	a.poke()
 	if err := a.await(ctx, func() bool { return a.peer != 0 }); err != nil {
 		a.Close()
@@ -127,14 +171,14 @@ func (a *Attachment) await(ctx context.Context, done func() bool) error {
 }
 
 func (a *Attachment) take(data []byte) error {
-	var f frame
-	switch err := Decode(data, &f); {
+	f, body, err := a.kind.decode(data)
+	switch {
 	case err != nil:
 		return err
 	case f.Kind != toClient || f.Token != a.token:
 		return nil
-	case f.Failure != "":
-		return errors.New(f.Failure)
+	case body.Failure != "":
+		return errors.New(body.Failure)
 	case a.peer != 0 && f.Peer != a.peer:
 		return nil
 	case f.Flags&flagExpired != 0:
@@ -143,7 +187,7 @@ func (a *Attachment) take(data []byte) error {
 	for a.peer = f.Peer; a.acked < f.Taken && len(a.unacked) > 0; a.acked++ {
 		a.unacked = a.unacked[1:]
 	}
-	for i, payload := range f.Messages {
+	for i, payload := range body.Messages {
 		if f.First+uint64(i) == a.got+1 {
 			a.got, a.digest, a.inbox = a.got+1, uint32(xxh3.HashSeed(payload, uint64(a.digest))), append(a.inbox, payload)
 		}
@@ -154,7 +198,7 @@ func (a *Attachment) take(data []byte) error {
 	}
 	if f.Flags&flagPoke != 0 { // which also mends any gap
 		a.transmit(flagRewind, from)
-	} else if len(f.Messages) > 0 || from < len(a.unacked) {
+	} else if len(body.Messages) > 0 || from < len(a.unacked) {
 		a.transmit(0, from)
 	}
 	return nil
@@ -169,10 +213,10 @@ func (a *Attachment) poke() {
 
 // transmit sends the unacknowledged messages from an index on. What is lost is sent again after a poke.
 func (a *Attachment) transmit(flags uint64, from int) {
-	a.write(Append(nil, frame{
+	a.write(a.kind.encode(frameHead{
 		Kind: toKernel, Kernel: uint64(a.kernel), Peer: a.peer, Token: a.token, Flags: flags | flagRelay,
-		Taken: a.got, Got: a.got, TakenDigest: uint64(a.digest), Acked: a.acked, First: a.acked + uint64(from) + 1, Messages: a.unacked[from:],
-	}))
+		Taken: a.got, Got: a.got, Acked: a.acked, First: a.acked + uint64(from) + 1,
+	}, frameBody{TakenDigest: uint64(a.digest), Messages: a.unacked[from:]}))
 }
 
 func (a *Attachment) write(data []byte) {
