@@ -6,7 +6,7 @@
 
 **Cause** A host could be removed if half of a kernel's seats stayed sound, since half can recover. But they make a quorum only once another seat has a copy, and there was no room for one. A removed host's disk counts no more, and a plan that adds a host needs a quorum.
 
-**Fix** Such a removal is put off while an unsound seat of that kernel has been refused more room than its disk has free (`Seating.Cramped`). So the third host comes back as a member, and the others are then taken in as for [w3](w3-returning-host-is-shut-out-of-a-full-chip.md). If it stays away, it is removed once room is made. The rule only forbids steps that `spec/seats` allows.
+**Fix** Such a removal is put off while an unsound seat of that kernel lacks more than its disk has free. So the third host comes back as a member, and the others are then taken in as for [w3](w3-returning-host-is-shut-out-of-a-full-chip.md). If it stays away, it is removed once room is made. The rule only forbids steps that `spec/seats` allows.
 
 **A failed attempt** That alone passed in the simulator, where the returning host had room to spare. On real hosts all kernels ran, but the first to return took both stranded instances and fitted neither, and the second took both from it.
 So a host whose several instances are all stranded keeps one, in a new tenure (`replica/takers.go`).
@@ -17,8 +17,11 @@ Both rules went too far where another host had room. [bl1](bl1-kept-host-blocks-
 - `Seating.LacksRoom`, which lapses ten seconds after the last refusal. With no quorum no leader offers a checkpoint, so it would have lapsed before `lost_after`.
 - To refuse every removal that leaves half. A chip that has room would then stop for good where it now recovers.
 
-**Left** The refusal is remembered in memory. If those instances restart while the third host is away, or that one goes before any copy was refused, it is still removed, and the kernel waits until room is made. `test/open/aw2-third-removal-blocks-a-kernel` shows the removal after a restart. A try at the other way, with no time between the first two losses, blocked no kernel.
+**A refusal that nobody remembers** At first a seat was cramped if it remembered a refusal. If its instance restarted, or three hosts went before any copy was offered, the host was still removed.
+Now nothing is remembered. Each seat tells its size and each instance its room, and the census compares what the unsound seats lack of the largest copies with that (`Census.cramped`).
+To write the refusal to the disk was not chosen: the disk is full, and it would not cover the second way.
+A copy that was half fetched when its leader went counts as not begun, so a disk with room for just the rest counts as full. That puts a removal off only if no other host has room either.
 
-**Test** `TestAHostIsKeptWhileHalfOfTheSeatsWouldLackRoom`, in the simulator.
+**Test** `TestAHostIsKeptWhileHalfOfTheSeatsWouldLackRoom` and `TestAHostIsKeptThoughNoSeatWasRefusedRoom`, in the simulator.
 
 **Cost** While the removal is put off, no other host can be added or drained.

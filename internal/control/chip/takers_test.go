@@ -12,12 +12,12 @@ var seatFits = map[int64]bool{1: true, 1 << 58: false}
 
 // withNoRoomOn returns the census of six kernels of which the first has seats of some size. Those on one host have found no room.
 func withNoRoomOn(l replica.Layout, host int, size int64) replica.Census {
-	census, all, held := replica.Census{}, []int{0, 1, 2, 3, 4, 5}, map[int]int64{0: size}
+	census, all, held := replica.Census{}, []int{0, 1, 2, 3, 4, 5}, map[int]int64{0: size, 1: 1}
 	for id := range all {
 		census[id] = replica.Status{State: replica.Up, Seating: replica.Seating{Version: l.Version(), Sound: all, Held: held}}
 		if l.HostOf(id) == host {
-			census[id] = replica.Status{State: replica.CatchingUp, Seating: replica.Seating{Version: l.Version(), Behind: all, LacksRoom: true, Cramped: true,
-				Sound: all[:1], Held: map[int]int64{0: 0}}}
+			census[id] = replica.Status{State: replica.CatchingUp, Seating: replica.Seating{Version: l.Version(), Behind: all, LacksRoom: true,
+				Sound: all[:1], Held: map[int]int64{0: 0, 1: 0}}}
 		}
 	}
 	return census

@@ -46,8 +46,6 @@ type group struct {
 	chunkWork chunkWork
 	passes    uint64 // that its flows have begun
 	refusedAt int64  // see lacksRoom
-	// wants is the free space for want of which its last fetch was refused, or zero if that was not.
-	wants int64
 	// passedOver is the index of the last checkpoint that this seat was spared.
 	passedOver uint64
 	// shyFor is how long the seat waits before it writes to a chain, if the last such write found no room.

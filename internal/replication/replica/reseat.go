@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -163,30 +164,27 @@ type Seating struct {
 	// Behind lists those whose seats have yet to catch up, and LacksRoom says that one of them finds no room for that.
 	Behind    []int `json:"behind,omitempty"`
 	LacksRoom bool  `json:"lacks_room,omitempty"`
-	// Cramped says that its seats which are not Sound would not fit. Unlike LacksRoom, it lasts while they have no leaders.
-	Cramped bool `json:"cramped,omitempty"`
+	// Room is how much its seats could still copy, if some are not Sound.
+	Room int64 `json:"room,omitempty"`
 	// Stayers has, by host, the name under which the other seats of those are held, or none if they differ.
 	Stayers map[int]MemoName `json:"stayers,omitempty"`
 	// Sizes has, for each kernel that it leads, the bytes that a new seat would copy.
 	Sizes map[int]int64 `json:"sizes,omitempty"`
-	// Held has the bytes of each Sound seat, on a chip with no keepers. Unlike Sizes, it lasts while they have no leaders.
+	// Held has the bytes of each seat, on a chip with no keepers. Unlike Sizes, it lasts while they have no leaders.
 	Held map[int]int64 `json:"held,omitempty"`
 }
 
 func (n *Node) seating() Seating {
 	s := Seating{Version: n.cfg.Layout.Version(), Sizes: map[int]int64{}, Held: map[int]int64{}}
-	var wanted int64
 	for _, g := range n.groups {
 		if g.lead != nil {
 			s.Sizes[g.kernel] = g.lead.seatSize()
 		}
 		if g.store.Doubt == "" && !g.store.HasRotted() && g.chunkTrouble() == "" && !n.journal.Spoilt() {
 			s.Sound = append(s.Sound, g.kernel)
-			if log := g.store.Log; n.cfg.Layout.Keepers() == 0 {
-				s.Held[g.kernel] = log.Size + log.Base.Size + log.Base.ChunkBytes
-			}
-		} else {
-			wanted += g.wants
+		}
+		if log := g.store.Log; n.cfg.Layout.Keepers() == 0 {
+			s.Held[g.kernel] = log.Size + log.Base.Size + log.Base.ChunkBytes
 		}
 		if g.isBehind() || len(n.touched) > 0 {
 			s.Behind, s.LacksRoom = append(s.Behind, g.kernel), s.LacksRoom || g.lacksRoom()
@@ -200,7 +198,9 @@ func (n *Node) seating() Seating {
 			}
 		}
 	}
-	s.Cramped = wanted > 0 && wanted > n.cfg.Room.Free()
+	if s.Room = math.MaxInt64; n.cfg.Room != nil && len(s.Sound) < len(n.groups) {
+		s.Room = n.cfg.Room.Free() - n.cfg.LogSpace/2 - n.cfg.LogSpace/8 // as a fetch of chunks claims it
+	}
 	return s
 }
 
@@ -242,6 +242,25 @@ func (c Change) drains(host int) bool {
 	return c.Kind == PlanRemove && host == c.Host || c.Kind == PlanNarrow && (host == c.Host || host == c.Second)
 }
 
+// cramped finds the instances whose seats that are not Sound lack more than there is room for. That shows before any has been offered
+// a copy, and while they have no leaders. It matters only where the seats are even in number, which is with no keepers.
+func (c Census) cramped(l Layout) map[int]bool {
+	cramped := map[int]bool{}
+	if l.Keepers() > 0 {
+		return cramped
+	}
+	for id, s := range c {
+		var lacks int64
+		for kernel, has := range s.Seating.Held {
+			if s.Seating.Version == l.Version() && !slices.Contains(s.Seating.Sound, kernel) {
+				lacks += c.largestCopy(kernel) - has
+			}
+		}
+		cramped[id] = lacks > max(0, s.Seating.Room)
+	}
+	return cramped
+}
+
 // Permits reports whether a change is allowed, and safe.
 func (c Census) Permits(l Layout, change Change) bool {
 	if !l.Allows(change) {
@@ -253,7 +272,7 @@ func (c Census) Permits(l Layout, change Change) bool {
 		}
 		return s
 	}
-	stranded := change.Stranded.seats()
+	stranded, isCramped := change.Stranded.seats(), c.cramped(l)
 	for kernel := range l.Kernels {
 		seats, bad, lost, up, covered, cramped := l.Seats(kernel), 0, 0, 0, false, false
 		for _, id := range seats {
@@ -266,7 +285,7 @@ func (c Census) Permits(l Layout, change Change) bool {
 			if change.Kind == Lose && l.HostOf(id) == change.Host {
 				lost++
 			} else if !slices.Contains(s.Seating.Sound, kernel) {
-				bad, cramped = bad+1, cramped || s.Seating.Cramped
+				bad, cramped = bad+1, cramped || isCramped[id]
 			}
 		}
 		switch change.Kind {

@@ -271,9 +271,9 @@ func (g *group) reserveFetch() {
 		bytes += missing + g.n.cfg.LogSpace/2 // unlike a chain, they take the place of nothing
 	}
 	if f.room.reserve(bytes, f.pulledAt) {
-		f.reserved, f.pulledAt, g.wants = size, g.n.now, 0
+		f.reserved, f.pulledAt = size, g.n.now
 	} else {
-		f.retryAt, g.refusedAt, g.wants = f.room.retryAt(), g.n.now, bytes+f.room.leastFree()
+		f.retryAt, g.refusedAt = f.room.retryAt(), g.n.now
 		g.tellOfStarvation()
 	}
 }

@@ -41,11 +41,14 @@ func (c Census) Needs(l Layout, change Change) map[int]int64 {
 // instanceSize is about what a seat of every kernel has to copy. It goes by the largest copy of each, since a Sound one may be behind.
 func (c Census) instanceSize(l Layout) (sum int64) {
 	for kernel := range l.Kernels {
-		var most int64
-		for _, s := range c {
-			most = max(most, s.Seating.Held[kernel])
-		}
-		sum += most
+		sum += c.largestCopy(kernel)
 	}
 	return sum
+}
+
+func (c Census) largestCopy(kernel int) (most int64) {
+	for _, s := range c {
+		most = max(most, s.Seating.Held[kernel])
+	}
+	return most
 }

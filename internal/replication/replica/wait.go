@@ -1,8 +1,9 @@
 package replica
 
-import "rookery/internal/machine"
-
-import "slices"
+import (
+	"rookery/internal/machine"
+	"slices"
+)
 
 // overdue is how long a commit or an acknowledgement must have taken for a status to tell of it.
 const overdue = second
