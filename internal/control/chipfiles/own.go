@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,9 +26,21 @@ func (p *Proxy) Identify(file string) (FileID, error) {
 }
 
 // MountedDevices lists those of the program's mounts. A volume keeps its device when it is removed, and no later one gets that.
+// It mounts /proc again if a job has taken that away. If it cannot, it lists none, and the Proxy can still be used.
 func (p *Proxy) MountedDevices() (devices []uint64, _ error) {
+	const mountinfo = "/proc/self/mountinfo"
+	isThere := func() (is bool) {
+		p.call(func(_ int64, _ []byte, errno error) error { is = errno == nil; return nil },
+			sysFstatat, abi.AT_FDCWD, mountinfo, structOutput(unsafe.Sizeof(stat{})), 0)
+		return p.flush() == nil && is
+	}
+	if !isThere() {
+		if p.call(func(int64, []byte, error) error { return nil }, sysMount, "proc", "/proc", "proc", 0, 0); !isThere() {
+			return nil, p.flush()
+		}
+	}
 	var table strings.Builder
-	if err := p.readToEnd("/proc/self/mountinfo", &table); err != nil {
+	if err := p.readToEnd(mountinfo, &table); err != nil {
 		return nil, err
 	}
 	for line := range strings.Lines(table.String()) {

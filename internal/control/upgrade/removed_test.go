@@ -104,7 +104,7 @@ func TestAJobThatTheThirdReleaseHasImportedGetsNoLaterVolume(t *testing.T) {
 func upgradeWithLaterVolumes(t *testing.T, s site) {
 	s.detach("--name", "j", "--dir", t.TempDir(), "--volume", "a:/a", "--volume", "kept:/kept", "--volume", "inner:/kept/inner",
 		"--volume", "deep:/kept/deep", guest(t), "steps", "make /kept/f", "make /kept/deep/f")
-	s.detach("--name", "own", "--volume", "kept:/kept", "--volume", "inner:/kept/inner", guest(t), "steps", "make f")
+	s.detach("--name", "own", "--volume", "kept:/kept", "--volume", "inner:/kept/inner", guest(t), "steps", "make f", "umount /proc")
 	s.contents()
 	for _, volume := range []string{"a", "inner"} {
 		s.remake(volume)
@@ -114,6 +114,7 @@ func upgradeWithLaterVolumes(t *testing.T, s site) {
 	for _, file := range []string{"/kept/f", "/kept/deep/f"} {
 		s.hasFile("j:"+file, file)
 	}
+	s.hasFile("own:/kept/f", "/kept/f")
 	for _, file := range []string{"j:/a/f", "j:/kept/inner/f", "own:/kept/inner/f"} {
 		s.hasFile(file, "")
 	}

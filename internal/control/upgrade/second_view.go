@@ -198,11 +198,15 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 	}
 	var own *backup.ViewSink
 	read := func(p *chipfiles.Proxy) (err error) {
-		devices, err := p.MountedDevices()
-		if err != nil {
-			return err
+		if len(view.Volumes) > 0 {
+			devices, err := p.MountedDevices()
+			if err != nil {
+				return err
+			} else if devices == nil {
+				a.say(volumesUnknown(id, errNoMountTable))
+			}
+			dropRemoved(&view, func(volume string) bool { return isRemoved(volume, a.tops, devices) })
 		}
-		dropRemoved(&view, func(volume string) bool { return isRemoved(volume, a.tops, devices) })
 		trees, points := make([]*chipfiles.OwnTree, len(tops)), map[string]chipfiles.FileID{}
 		for i, top := range tops {
 			if trees[i], err = p.ListOwn(top); err != nil {
@@ -238,6 +242,12 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 		return nil
 	}
 	return err
+}
+
+var errNoMountTable = errors.New("it has hidden its table of mounts")
+
+func volumesUnknown(id message.JobID, why error) string {
+	return fmt.Sprintf("job %d: `rookery cp` does not find its volumes, but a new job can have those: %v", id, why)
 }
 
 // isRemoved reports whether a job that has some devices mounted had another volume than the one that now has a name, if any.

@@ -2,9 +2,9 @@ package upgrade
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -139,8 +139,8 @@ func (o *oldChip) keepLater(ctx context.Context, volumes map[message.JobID][]str
 			devices, err := o.devicesOf(ctx, id)
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
-			} else if err != nil {
-				say(fmt.Sprintf("job %d: `rookery cp` does not find its volumes, but a new job can have those: %v", id, err))
+			} else if devices == nil {
+				say(volumesUnknown(id, cmp.Or(err, errNoMountTable)))
 			}
 			if volumes[id] = slices.DeleteFunc(volumes[id], func(name string) bool { return !isRemoved(name, tops, devices) }); len(volumes[id]) == 0 {
 				delete(volumes, id)
