@@ -59,8 +59,8 @@ type greeting struct {
 	FounderCores []int
 	// Down says that it has been taken down, and is about to end.
 	Down bool
-	// Revoked are the keys that its store has recorded, in hexadecimal.
-	Revoked []string `json:",omitempty"`
+	// Record is its store's, of revoked keys.
+	Record record
 }
 
 const greetingTimeout = 3 * time.Second

@@ -262,6 +262,9 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	if err := errors.Join(o.presence.show(&c, o.process), c.createShare(), c.publishAddresses(c.Moves), c.processes().LiftHolds(), hostfile.Remove(c.Path("faults.json"))); err != nil {
 		return nil, err
 	}
+	if slices.Contains(flags, process.FirstFlag) && !s.Succeeds && !c.IsUnfilled() { // a chip that begins empty has had no users
+		_ = c.addToRecord(c.wholeMark()) // or else it catches up
+	}
 	c.CountStart()
 	if opened := o.chip.Load(); c.Here != opened.Here || !config.SameNames(c.Hosts, opened.Hosts) {
 		return nil, errEnrolled
@@ -305,6 +308,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 		go c.keepStocked(open, st)
 	}
 	go c.keepFreeing(open)
+	go c.keepRecordWhole(open)
 	go instance.WatchRoom(open, c.Instances())
 	c.countAs(open, instance.HostHelper)
 	return &c, nil
@@ -335,6 +339,9 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 			err = c.awaitFilled(ctx, s.Say)
 		}
 		if err == nil {
+			if !hostfile.Exists(c.wholeMark()) { // before anybody is told that a host may go
+				c.catchUpRecord(ctx)
+			}
 			if err := c.revokeAgain(ctx, s.Say); unlessStopped(ctx, err) != nil { // this host refuses such keys all the same
 				s.Say(err.Error())
 			}

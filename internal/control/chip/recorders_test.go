@@ -1,12 +1,13 @@
 package chip
 
 import (
-	"encoding/hex"
+	"context"
 	"slices"
 	"testing"
 
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
+	"rookery/internal/wait"
 )
 
 func TestAHostThatIsToJoinTellsAndHearsOfRevokedKeys(t *testing.T) {
@@ -18,16 +19,40 @@ func TestAHostThatIsToJoinTellsAndHearsOfRevokedKeys(t *testing.T) {
 	}
 	earlier, later := [32]byte{1}, [32]byte{2}
 	check(t, joining.recordRevokedHere(earlier))
-	var keys []string
-	heard := map[int]bool{}
-	for try := 0; try < 60 && !heard[3]; try++ { // as for a held key, since each waits only a second
-		keys = member.revokedElsewhere(t.Context(), heard)
+	heard := heardRecords{}
+	for try := 0; try < 60 && !heard[3].IsRead; try++ { // as for a held key, since each waits only a second
+		member.hear(t.Context(), heard)
 	}
-	if !slices.Contains(keys, hex.EncodeToString(earlier[:])) {
+	if !slices.Contains(heard.keys(), earlier) {
 		t.Error("its record is not heard")
 	}
 	check(t, member.RecordRevoked(t.Context(), later))
 	if recorded, err := joining.WasRevoked(later); !recorded {
 		t.Errorf("it has not recorded a later key: %v", err)
+	}
+}
+
+func TestARevokeIsRecordedByAMajority(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*heartbeatEvery)
+	defer cancel()
+	if err := rpcServers(t, 5, 2)[0].RecordRevoked(ctx, [32]byte{1}); err == nil {
+		t.Error("two hosts of five have been enough")
+	}
+	check(t, rpcServers(t, 5, 3)[0].RecordRevoked(t.Context(), [32]byte{1}))
+}
+
+func TestAnEmptiedStoreCatchesUpOnlyWithAQuorum(t *testing.T) {
+	chips, key := rpcServers(t, 5, 4), [32]byte{1}
+	check(t, chips[1].recordRevokedHere(key))
+	for _, c := range chips[1:3] {
+		check(t, c.addToRecord(c.wholeMark()))
+	}
+	if chips[0].catchUpRecord(t.Context()) || chips[0].readRecord().IsWhole {
+		t.Error("two whole records of five have been enough")
+	}
+	check(t, chips[3].addToRecord(chips[3].wholeMark()))
+	check(t, wait.Until(t.Context(), func() bool { return chips[0].catchUpRecord(t.Context()) }))
+	if r := chips[0].readRecord(); !r.IsWhole || !slices.Contains(r.Keys, key) {
+		t.Errorf("the record is %+v", r)
 	}
 }

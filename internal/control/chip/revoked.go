@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
@@ -18,12 +20,16 @@ import (
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+	"rookery/internal/wait"
 )
 
 // A backup from before a revocation has the key as a good one. So revoked keys are also recorded outside the chip's state, in the
-// store of each host, and for good.
+// stores of a majority of the members, and for good. A store's record is *whole* once it has caught up with a quorum.
+// spec/records is the model.
 //
-// Invariant: a host admits no key that its store has recorded, or that of a host which answers. It has the kernels of any chip that it runs forget those of its own.
+// Invariant: a host admits no key until it has heard the records of a quorum, and none that it has heard of. It has the kernels of
+// any chip that it runs forget those of its own record.
 
 func (c *Chip) revokedPath(key [32]byte) string {
 	return filepath.Join(string(c.Store), "revoked", hex.EncodeToString(key[:]))
@@ -39,9 +45,31 @@ func (c *Chip) WasRevoked(key [32]byte) (bool, error) {
 	return true, nil
 }
 
-func (c *Chip) revokedKeys() []string {
-	keys, _ := fs.Glob(os.DirFS(filepath.Dir(c.revokedPath([32]byte{}))), "*")
-	return keys
+// A record is what a store has of revoked keys. The zero one could not be read.
+type record struct {
+	Keys            []image.Hash
+	IsRead, IsWhole bool
+}
+
+// wholeMark is in the record's folder, so that it is lost with that.
+func (c *Chip) wholeMark() string {
+	return filepath.Join(string(c.Store), "revoked", fmt.Sprintf("whole-for-%.16s", image.Sum([]byte(c.Instances().Identity))))
+}
+
+func (c *Chip) readRecord() (r record) {
+	mark := c.wholeMark()
+	isWhole := hostfile.Exists(mark) // first, since it is made last
+	entries, err := os.ReadDir(filepath.Dir(mark))
+	if err != nil {
+		return record{IsRead: errors.Is(err, fs.ErrNotExist)}
+	}
+	for _, e := range entries {
+		var key image.Hash
+		if key.UnmarshalText([]byte(e.Name())) == nil {
+			r.Keys = append(r.Keys, key)
+		}
+	}
+	return record{r.Keys, true, isWhole}
 }
 
 // recorders lists the members, and the hosts that are to be taken in.
@@ -55,55 +83,127 @@ func (c *Chip) recorders() (hosts []int) {
 	return hosts
 }
 
-// revokedElsewhere is for a host that was away at the time, or whose store is new or damaged. It asks the recorders that are not
-// among the heard, and adds those that answer.
-func (c *Chip) revokedElsewhere(ctx context.Context, heard map[int]bool) (keys []string) {
-	ctx, cancel := context.WithTimeout(ctx, keyPatience/3) // the rest is for the kernels
+// heardRecords has those of some hosts.
+type heardRecords map[int]record
+
+// hear asks the recorders whose records it lacks, or may be about to become whole. Once it has a quorum, it waits only a little for the rest.
+func (c *Chip) hear(ctx context.Context, heard heardRecords) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var mu sync.Mutex
-	hosts := slices.DeleteFunc(c.recorders(), func(host int) bool { return heard[host] })
-	_ = parallel.Each(len(hosts), max(1, len(hosts)), func(i int) error {
-		for _, g := range c.peers().greetings(ctx, hosts[i:i+1]) {
-			mu.Lock()
-			keys, heard[hosts[i]] = append(keys, g.Revoked...), true
-			mu.Unlock()
+	type answer struct {
+		host      int
+		greetings []greeting
+	}
+	hosts := slices.DeleteFunc(c.recorders(), func(host int) bool { return heard[host].IsWhole })
+	answers, patience, isLate := make(chan answer, len(hosts)), time.After(keyPatience/3), false // the rest of that is for the kernels
+	for _, host := range hosts {
+		go func() { answers <- answer{host, c.peers().greetings(ctx, []int{host})} }()
+	}
+	for left := len(hosts); left > 0 && !(isLate && c.isQuorum(heard)); {
+		select {
+		case <-patience:
+			isLate = true
+		case a := <-answers:
+			if left--; len(a.greetings) > 0 {
+				heard[a.host] = a.greetings[0].Record
+			}
 		}
-		return nil
-	})
+	}
+}
+
+func (heard heardRecords) keys() (keys []image.Hash) {
+	for _, r := range heard {
+		keys = append(keys, r.Keys...)
+	}
 	return keys
 }
 
-func (c *Chip) recordRevokedHere(key [32]byte) error {
-	if err := os.MkdirAll(filepath.Dir(c.revokedPath(key)), 0o700); err != nil {
-		return err
-	}
-	return errors.Join(hostfile.Write(c.revokedPath(key), nil), hostfile.SyncDir(string(c.Store)))
+// isQuorum reports whether the records have every key that was revoked, as far as any recorder still has that.
+func (c *Chip) isQuorum(heard heardRecords) bool {
+	return c.lead(func(host int) bool { return heard[host].IsWhole }) >= 0 || // half of the members meet any majority
+		!slices.ContainsFunc(c.recorders(), func(host int) bool { return !heard[host].IsRead })
 }
 
-// RecordRevoked records a public key on this machine, and on each host that answers. It fails if that is no host.
+// lead is by how many the members that pass a test outnumber the rest.
+func (c *Chip) lead(passes func(member int) bool) int {
+	members := c.Layout().Members()
+	return len(members) - 2*len(slices.DeleteFunc(slices.Clone(members), passes))
+}
+
+// keepRecordWhole has this host catch up whenever it starts, the members change, or its store has been emptied.
+func (c *Chip) keepRecordWhole(ctx context.Context) {
+	const shortest, longest = time.Second, 30 * time.Second
+	decrees, wasMarked := -1, true
+	for pause := shortest; ctx.Err() == nil; wait.Sleep(ctx, pause) {
+		now, isMarked := c.Membership().Len(), hostfile.Exists(c.wholeMark())
+		switch isDue := now != decrees || !isMarked && !wasMarked; { // not at once, since the rest of the store may be on its way out
+		case !isDue:
+		case c.catchUpRecord(ctx):
+			decrees, pause, isMarked = now, shortest, true
+		default:
+			pause = min(2*pause, longest)
+		}
+		wasMarked = isMarked
+	}
+}
+
+// catchUpRecord tries once.
+func (c *Chip) catchUpRecord(ctx context.Context) (done bool) {
+	own, heard := c.readRecord(), heardRecords{}
+	if !own.IsRead || !store.IsStore(string(c.Store)) {
+		return false
+	}
+	c.hear(ctx, heard)
+	for _, key := range heard.keys() {
+		if !slices.Contains(own.Keys, key) && c.recordRevokedHere(key) != nil {
+			return false
+		}
+		own.Keys = append(own.Keys, key)
+	}
+	return c.isQuorum(heard) && (own.IsWhole || c.addToRecord(c.wholeMark()) == nil)
+}
+
+func (c *Chip) recordRevokedHere(key [32]byte) error { return c.addToRecord(c.revokedPath(key)) }
+
+func (c *Chip) addToRecord(path string) error {
+	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return errors.Join(hostfile.Write(path, nil), hostfile.SyncDir(string(c.Store)))
+}
+
+// RecordRevoked records a public key on this machine, and on each host that answers. It waits until those are a majority.
 func (c *Chip) RecordRevoked(ctx context.Context, key [32]byte) error {
-	here, hosts := c.recordRevokedHere(key), c.recorders()
-	if len(c.Hosts) == 0 {
+	if here := c.recordRevokedHere(key); len(c.Hosts) == 0 {
 		return here
 	}
-	ctx, cancel := context.WithTimeout(ctx, hostTimeout)
-	defer cancel()
-	errs := make([]error, len(hosts))
-	_ = parallel.Each(len(hosts), len(hosts), func(i int) error {
-		_, errs[i] = c.ask(ctx, hosts[i], rpc{Verb: revoked, Hashes: []image.Hash{key}})
-		return nil
-	})
-	for _, err := range errs {
-		if err == nil {
+	var mu sync.Mutex
+	answers := map[int]error{} // of those that have answered
+	for ctx.Err() == nil {
+		hosts := slices.DeleteFunc(c.recorders(), func(host int) bool { _, has := answers[host]; return has })
+		_ = parallel.Each(len(hosts), max(1, len(hosts)), func(i int) error {
+			asking, cancel := context.WithTimeout(ctx, hostTimeout)
+			defer cancel()
+			if _, err := c.ask(asking, hosts[i], rpc{Verb: revoked, Hashes: []image.Hash{key}}); err == nil || !isUnreachable(err) && asking.Err() == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[hosts[i]] = err
+			}
 			return nil
+		})
+		if c.lead(func(host int) bool { err, has := answers[host]; return has && err == nil }) > 0 {
+			return nil
+		} else if c.lead(func(host int) bool { _, has := answers[host]; return has }) > 0 {
+			return fmt.Errorf("too few hosts could record that, so a backup might bring the key back: %w", errors.Join(slices.Collect(maps.Values(answers))...))
 		}
+		wait.Sleep(ctx, heartbeatEvery)
 	}
-	return fmt.Errorf("no host could record that, so a backup would bring the key back: %w", errors.Join(errs...))
+	return context.Cause(ctx)
 }
 
 // revokeAgain is for a chip that has just started, and may have come from a backup.
 func (c *Chip) revokeAgain(ctx context.Context, say func(string)) error {
-	if hostfile.IsGone(filepath.Dir(c.revokedPath([32]byte{}))) {
+	if r := c.readRecord(); r.IsRead && len(r.Keys) == 0 {
 		return nil
 	}
 	a, err := instance.Attach(ctx, c.Instances(), 0, instance.AnyInstance)

@@ -3,7 +3,6 @@ package chip
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -45,6 +44,9 @@ const (
 
 var errNoKernelAnswers = errors.New("no kernel answers there, so it cannot tell whether this user's key is still good")
 
+var errTooFewRecords = errors.New("too few hosts that answer have a whole record of revoked keys, so it cannot tell whether this user's key is still good: " +
+	"the administrator must bring the others back, or remove them with `rookery hosts remove`")
+
 // OutlastKeyLeases returns when no host relies any more on what a kernel has said before the call.
 func OutlastKeyLeases(ctx context.Context) error {
 	const drift = keyLease / 10
@@ -61,7 +63,8 @@ type passes struct {
 type heldKey struct {
 	good    context.Context
 	end     context.CancelCauseFunc
-	checked chan struct{} // is closed once a kernel has accepted it
+	checked chan struct{} // is closed once a kernel has accepted it, and a quorum has no record of it
+	inDoubt chan struct{} // is closed if there has been no quorum because most members have lost their records
 	uses    int
 	// leased is when the last question was asked that a kernel has said yes to. It is set before checked is closed.
 	leased atomic.Pointer[time.Time]
@@ -79,7 +82,7 @@ func (o *rpcServer) Admit(ctx context.Context, user instance.User) (instance.Pas
 	if c.Founders == nil {
 		return instance.Pass{}, errors.New("it is still waiting for the chip's other hosts")
 	}
-	if isRevoked, err := c.WasRevoked(user.PublicKey); err != nil && c.revokedElsewhere(ctx, map[int]bool{}) == nil { // or else another's record serves
+	if isRevoked, err := c.WasRevoked(user.PublicKey); err != nil && len(c.Hosts) == 1 { // or else the others' records serve
 		return instance.Pass{}, fmt.Errorf("%w: %w", instance.ErrRefused, err)
 	} else if isRevoked {
 		return instance.Pass{}, instance.ErrRevoked
@@ -90,9 +93,22 @@ func (o *rpcServer) Admit(ctx context.Context, user instance.User) (instance.Pas
 	case <-key.good.Done():
 	case <-time.After(2 * keyPatience):
 		return instance.Pass{}, errNoKernelAnswers
+	case <-key.inDoubt:
+		if !isClosed(key.checked) && key.good.Err() == nil {
+			return instance.Pass{}, errTooFewRecords
+		}
 	}
 	confirm := func() error { return key.confirm(c, user) }
 	return instance.Pass{Good: key.good, Confirm: confirm, Mark: func(m []byte) []byte { return markAs(user, m) }}, context.Cause(key.good)
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
 }
 
 func markAs(user instance.User, m []byte) []byte {
@@ -105,7 +121,7 @@ func (p *passes) use(ctx context.Context, c *Chip, user instance.User) *heldKey 
 	defer p.mu.Unlock()
 	key := p.held[user]
 	if key == nil || key.good.Err() != nil {
-		key = &heldKey{checked: make(chan struct{}), asking: make(chan struct{}, 1)}
+		key = &heldKey{checked: make(chan struct{}), inDoubt: make(chan struct{}), asking: make(chan struct{}, 1)}
 		key.good, key.end = context.WithCancelCause(context.Background())
 		if p.held == nil {
 			p.held = map[instance.User]*heldKey{}
@@ -141,11 +157,17 @@ func (k *heldKey) hold(c *Chip, user instance.User) {
 	}
 }
 
-// heedOthers admits the key unless a host that answers has recorded it, and goes on asking those that do not.
+// heedOthers admits the key once a quorum has no record of it, and goes on asking the rest.
 func (k *heldKey) heedOthers(c *Chip, user instance.User) {
-	admit, heard := sync.OnceFunc(func() { close(k.checked) }), map[int]bool{}
-	for !slices.Contains(c.revokedElsewhere(k.good, heard), hex.EncodeToString(user.PublicKey[:])) {
-		if admit(); !wait.Sleep(k.good, heartbeatEvery) {
+	admit, heard := sync.OnceFunc(func() { close(k.checked) }), heardRecords{}
+	doubt := sync.OnceFunc(func() { close(k.inDoubt) })
+	for c.hear(k.good, heard); !slices.Contains(heard.keys(), user.PublicKey); c.hear(k.good, heard) {
+		if c.isQuorum(heard) {
+			admit()
+		} else if c.lead(func(host int) bool { return heard[host].IsRead && !heard[host].IsWhole }) > 0 {
+			doubt()
+		}
+		if !wait.Sleep(k.good, heartbeatEvery) {
 			return
 		}
 	}
