@@ -14,6 +14,7 @@ import (
 	"rookery/chips"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/client"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/hostfile"
@@ -190,7 +191,11 @@ func (f *stateFlag) open() (*chip.Chip, error) {
 	case f.dir != "" && f.key != "":
 		return nil, errors.New("--key goes with --connect: a state folder has its own key")
 	case f.address != "":
-		return chip.Connect(context.Background(), f.address, f.key)
+		c, err := chip.Connect(context.Background(), f.address, f.key)
+		if err == nil { // no chip here may ever trim the store
+			go statedir.TrimIfDue(c.Store)
+		}
+		return c, err
 	case f.dir == "":
 		return nil, errors.New("which chip? Give its folder with --state DIR, or a host with --connect ADDRESS --key FILE")
 	}

@@ -218,8 +218,9 @@ func (c *Chip) keepFreeing(ctx context.Context) {
 	failures, trimmed, rested := 0, time.Now(), time.Now()
 	for pause := lookEvery; wait.Sleep(ctx, pause) && c.IsDescribed(); {
 		if pause = lookEvery; time.Since(trimmed) > trimEvery {
-			c.Store.TrimIfDue()
-			trimmed = time.Now()
+			if trimmed = time.Now(); c.Store.TakeTrimTurn() {
+				c.Store.TrimInTurn()
+			}
 		}
 		claim, err := c.StoreClaim()
 		if err != nil || errors.Is(tally.Merge(claim), store.ErrUnderReview) || !c.isCensusDue(claim, &tally, time.Now().After(rested)) {

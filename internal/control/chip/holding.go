@@ -74,11 +74,7 @@ func (f Files) holderAt(member int) string {
 }
 
 // Release lets go of all that a handle from Holding has held.
-func (c *Chip) Release() {
-	if c.cutHold()(); c.IsOutside() { // no chip here may ever trim the store
-		c.Store.TrimIfDue()
-	}
-}
+func (c *Chip) Release() { c.cutHold()() }
 
 // cutHold is as store.Hold.Cut.
 func (c *Chip) cutHold() (release func()) {

@@ -8,12 +8,13 @@ import (
 
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/supervisor"
+	"rookery/internal/storage/store"
 )
 
-// Main returns at once, unless this process was started as an instance, a supervisor, a folder server or a rescuer: then it does
+// Main returns at once, unless this process was started as an instance, a supervisor, a folder server, a rescuer or a trim: then it does
 // that work and exits. Call it first in main, or in TestMain.
 func Main() {
-	if len(os.Args) < 3 || !slices.Contains([]string{process.InstanceCommand, process.SupervisorCommand, process.FoldersCommand, process.RescuerCommand}, os.Args[1]) {
+	if len(os.Args) < 3 || !slices.Contains([]string{process.InstanceCommand, process.SupervisorCommand, process.FoldersCommand, process.RescuerCommand, process.TrimCommand}, os.Args[1]) {
 		return
 	}
 	// Linux has named it after the link that it was started by. The name is only for people.
@@ -28,6 +29,8 @@ func Main() {
 		err = serveFolders(state, rest)
 	case process.RescuerCommand:
 		err = serveRescues(state)
+	case process.TrimCommand:
+		store.Store(state).TrimInTurn()
 	default:
 		err = serve(state, rest)
 	}

@@ -48,6 +48,10 @@ func (s Store) Prune() (freed int64, _ error) {
 	// A claim is made just before the link to its chip, or before it is locked.
 	const patience, fresh = 2 * time.Second, time.Minute
 	s.endProcessClaim()
+	const longestTrim = 5 * time.Minute
+	if sign, err := lockFolderWithin(s.path(signName), longestTrim); err == nil { // or else the sweep says who is in the way
+		defer sign.Close()
+	}
 	w, err := s.beginSweep(patience)
 	if err != nil {
 		return 0, err

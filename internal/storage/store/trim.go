@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/storage/image"
 )
 
@@ -20,10 +22,17 @@ const (
 	trimEvery = time.Minute
 )
 
-// TrimIfDue is Trim, unless there has been one lately or the store is new.
-func (s Store) TrimIfDue() {
+// TakeTrimTurn reports whether a trim is due, and then has others wait for the next. A new store has none.
+func (s Store) TakeTrimTurn() bool {
 	info, err := os.Stat(s.path(signName))
-	if now := time.Now(); err == nil && now.Sub(info.ModTime()).Abs() > trimEvery && os.Chtimes(s.path(signName), now, now) == nil {
+	now := time.Now()
+	return err == nil && now.Sub(info.ModTime()).Abs() > trimEvery && os.Chtimes(s.path(signName), now, now) == nil
+}
+
+// TrimInTurn is Trim for one who has that turn. It locks the store's sign meanwhile, so that Prune can wait for it.
+func (s Store) TrimInTurn() {
+	if sign, err := lockFolder(s.path(signName), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+		defer sign.Close()
 		_, _ = s.trim(nil, 0, s.cacheLimit()) // the next may do better
 	}
 }

@@ -12,6 +12,7 @@ const (
 	SupervisorCommand = "_supervisor" // STATE --memo NAME [--first] [--tied|--temporary]
 	FoldersCommand    = "_folders"    // STATE [--locker]
 	RescuerCommand    = "_rescuer"    // STATE
+	TrimCommand       = "_trim"       // STORE
 	FirstFlag         = "--first"
 	ArrivedFlag       = "--arrived"
 	RelapsesFlag      = "--relapses"

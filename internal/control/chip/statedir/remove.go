@@ -6,6 +6,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
+
+	"rookery/internal/control/chip/process"
+	"rookery/internal/storage/store"
 )
 
 // BundlePrefix starts the names of the files that a halted kernel leaves in its instance's folder.
@@ -25,7 +30,7 @@ func Remove(state string) error {
 		if err == nil { // or else the chip never ran a job
 			_ = os.RemoveAll(string(c.Store.Private(state))) // what stays goes with a later trim
 			c.Store.Release(c.UsesStore())
-			c.Store.TrimIfDue()
+			TrimIfDue(c.Store)
 		}
 		return os.RemoveAll(state)
 	}
@@ -40,4 +45,25 @@ func Remove(state string) error {
 		os.Remove(path) // which spares the folders that hold a bundle
 	}
 	return err
+}
+
+// TrimIfDue has a process of its own trim a store, since on a much used one that takes minutes. It waits a moment for that, so that
+// a command seldom leaves a process behind.
+func TrimIfDue(s store.Store) {
+	if !s.TakeTrimTurn() {
+		return
+	}
+	pid, err := process.Launch{Args: []string{process.TrimCommand, string(s)}, Output: os.DevNull, Sys: syscall.SysProcAttr{Setsid: true}}.Start()
+	if err != nil { // the next may do better
+		return
+	}
+	ended := make(chan struct{})
+	go func() {
+		process.Reap(pid)
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-time.After(time.Second / 2):
+	}
 }
