@@ -45,7 +45,6 @@ The arenas of an instance keep to the same bound as its [private translations](n
 
 **Cost.** After a fault, guests' memory can be on a disk that the chip was not given, in a file that has no name.
 
-**Still open.** A host with no such disk goes past its limit as before, which test/open/p2-host-passes-its-memory shows. No fix is possible there: the guests' bytes must be somewhere, no guest may be killed for a fault, and to stop them could be for ever.
 Only pages go to the disk, and not a kernel's tables, pipes and sockets, which are on Go's heap. That comes from reading the code, and no fix was tried.
 
 An independent attack ran the reproducer with a disk under `/var/tmp`. The hosts kept to their memory and left no file. A `/var/tmp` that fills was only reasoned about: its blocks are allocated first.
@@ -59,4 +58,13 @@ An independent attack ran the reproducer with a disk under `/var/tmp`. The hosts
 
 **Cost.** Such a kernel waits where it used to run.
 
-**Left.** The heir of a host that has been removed runs its kernels all the same, since nothing would end that wait. test/open/p2-host-passes-its-memory now shows this.
+## An heir with no disk
+It ran its inherited kernels all the same, and went past its limit, since "nothing would end that wait". That was wrong: a disk that gets room ends it, and so does a host that comes back or is added, or a guest that ends.
+
+**Fix.** A kernel's own instance waits as a stand-in does, if a loss has put it where it is and its host has too much and no disk (`group.isAtHome`). Meanwhile any other seat with room may run the kernel. `status` says what to do.
+
+**Not chosen.** To refuse the removal. The kernel would wait just as long, but a copy short, and no host can be added while another is silent and not removed. So nothing but the lost host itself could end that wait.
+
+**Test.** `TestAnHeirWithNoDiskKeepsToItsMemory`, which was the reproducer.
+
+**Cost.** Such a kernel waits where it used to run, though the machine may have more memory than `--host-memory` gives the chip.

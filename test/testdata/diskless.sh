@@ -1,5 +1,5 @@
-# diskless.sh ROOKERY HEAP ADDRESS ADDRESS ADDRESS runs three hosts that have no disk, in a namespace of mounts.
-# The third guest's kernel is then on the host of another, which has no room for both.
+# diskless.sh ROOKERY HEAP ADDRESS... runs hosts that have no disk, in a namespace of mounts. Each has a guest, and no room for another.
+# Of three, the last one's instance is killed before its guest starts. Of four, the last is lost with its guest, and removed.
 set -e
 [ -d /var/tmp ] && work=/var/tmp || work=$PWD
 exec 3<"$1" 4<"$2"
@@ -11,29 +11,56 @@ trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null' EXIT
 await() { until "$@" >/dev/null 2>&1; do ((SECONDS < 150)) || { tail ./*.log ./*.out >&2; exit 1; }; sleep 0.1; done; }
 family() { for pid; do echo $pid; family $(cat /proc/$pid/task/*/children); done; }
 held() { for pid in $(family $1); do cat /proc/$pid/smaps_rollup; done 2>/dev/null | awk '/^Pss_(Anon|Shmem)/ { kib += $2 } END { print int(kib / 1024) }'; }
-settled() { grep 'round 1' 2.out || ./rookery status --state a 2>&1 | grep 'no host that can stand in has room'; }
+settled() { grep "$@" || ./rookery status --state a 2>&1 | grep "$reason"; }
+reason='no host that can stand in has room'
 
 (umask 77; head -c 32 /dev/urandom >key)
-printf '[[cores]]\ntype = "big"\ncount = 3\n' >chip.toml
-printf '[[hosts]]\nname = "%s"\naddress = "%s"\n' a $1 b $2 c $3 >>chip.toml
-for h in a b c; do
-	ROOKERY_HOME=$work/$h.store ./rookery host --state $h --chip chip.toml --name $h --key key --host-memory 512m >$h.log 2>&1 &
+names=(a b c d) count=$#
+((count == 3)) || echo 'lost_after = "10s"' >chip.toml
+printf '[[cores]]\ntype = "big"\ncount = %d\n' $count >>chip.toml
+for ((i = 1; i <= count; i++)); do printf '[[hosts]]\nname = "%s"\naddress = "%s"\n' ${names[i - 1]} ${!i}; done >>chip.toml
+start() { ROOKERY_HOME=$work/$1.store ./rookery host --state $1 --chip chip.toml --name $1 --key key --host-memory 512m >$1.log 2>&1 & }
+for h in ${names[@]:0:count}; do
+	start $h
 	hosts+=($!)
 done
 export ROOKERY_HOME=$work/a.store
 await grep ready a.log
 mkfifo silence
-for core in 0 1 2; do
-	((core < 2)) || ./rookery fault --state a kill 2 >&2
-	./rookery exec --state a ./heap $core 270 <>silence >$core.out 2>&1 &
-	((core == 2)) || await grep 'round 1' $core.out
+checkHosts() {
+	for host in "${hosts[@]:0:3}"; do
+		mib=$(held $host)
+		((mib <= 512)) || echo "a host holds $mib MiB"
+	done
+}
+guest() { ./rookery exec --state a ./heap $1 270 <>$2 >$1.out 2>&1 & }
+for core in 0 1; do
+	guest $core silence
+	await grep 'round 1' $core.out
 done
-await settled
-grep 'round 1' 2.out || echo it waits
-for host in "${hosts[@]}"; do
-	mib=$(held $host)
-	((mib <= 512)) || echo "a host holds $mib MiB"
-done
-./rookery fault --state a restart 2 >&2
-await grep 'round 1' 2.out
+if ((count == 3)); then
+	./rookery fault --state a kill 2 >&2
+	guest 2 silence
+	await settled 'round 1' 2.out
+	grep 'round 1' 2.out || echo it waits
+	checkHosts
+	./rookery fault --state a restart 2 >&2
+	await grep 'round 1' 2.out
+else
+	mkfifo rounds
+	guest 2 silence
+	guest 3 rounds
+	await grep 'round 1' 2.out
+	await grep 'round 1' 3.out
+	kill -9 $(family ${hosts[3]})
+	await grep 'host d was not heard from' a.log
+	echo >rounds
+	reason='has come from a lost host'
+	await settled 'round 2' 3.out
+	sleep 5 # in which its own instance must not begin to run it
+	grep 'round 2' 3.out || echo it waits
+	checkHosts
+	start d
+	await grep 'round 2' 3.out
+fi
 echo it goes on

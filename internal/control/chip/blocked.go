@@ -31,7 +31,8 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 		return "word from a majority, which comes by way of a keeper: " + describeSeats(c.All(), all, "all instances are up, so it is cut off")
 	case w.Memory:
 		return "memory, since no host that can stand in has room for it within its --host-memory: " +
-			describeSeats(c.Layout().Seats(k.ID)[:1], all, "its own instance is cut off")
+			describeSeats(c.Layout().Seats(k.ID)[:1], all,
+				"its own instance is cut off, or has come from a lost host to one with no disk for it: give that room in /var/tmp, or add a host")
 	case w.Disk:
 		return "room to be saved, on the disk of its state folder, which other programs have filled"
 	case len(w.Kernels) > 0:

@@ -12,8 +12,8 @@ import (
 // has been elected all the same leads with no machine. It lets seats rejoin, and offers the kernel to the others, until one has room.
 // So does a stand-in whose machine grows on a host that can put it nowhere, and its threads stand still meanwhile.
 //
-// The kernel's own instance never waits, so that there is an end to this: when it is back, or has been given another host. What
-// does not fit then is for the machine to put on the disk.
+// The kernel's own instance does not wait, so that there is an end to this: when it is back, or has been given another host. What
+// does not fit then is for the machine to put on the disk. Only one that a lost host has left to a host with no such disk waits too.
 
 // Memory is what the machines of a host hold of it.
 type Memory interface {
@@ -66,6 +66,12 @@ func (g *group) hold(weight uint64) {
 	}
 }
 
+// isAtHome reports that this is the kernel's own instance, on a host that it began on or that a plan has given it.
+func (g *group) isAtHome() bool {
+	t := g.n.cfg.Layout.tenure(g.kernel, 0)
+	return g.seat == 0 && (t.since == 0 || t.covered)
+}
+
 // findRoom reports whether a seat that has no machine may load one, and then holds the memory. Of two that try at once
 // each sees what the other holds, so they never both succeed in vain.
 func (g *group) findRoom() bool {
@@ -76,7 +82,7 @@ func (g *group) findRoom() bool {
 	if !n.reached(g.crampedUntil) {
 		return false
 	}
-	if g.hold(heaviest(g.store.Log)); g.seat == 0 || g.weight == 0 || n.cfg.Memory.Fits() && !n.cfg.Memory.Bursts() {
+	if g.hold(heaviest(g.store.Log)); g.isAtHome() || g.weight == 0 || (g.seat == 0 || n.cfg.Memory.Fits()) && !n.cfg.Memory.Bursts() {
 		return true
 	}
 	g.hold(0)
@@ -107,7 +113,7 @@ func (l *leader) weigh() {
 		g.hold(weight)
 		v.overweight = uncut && !memory.Fits()
 	}
-	if memory != nil && g.seat != 0 && g.lead == l && (grown || l.cramped) && memory.Bursts() {
+	if memory != nil && g.lead == l && (grown || l.cramped) && !g.isAtHome() && memory.Bursts() {
 		l.standStill()
 	} else {
 		l.cramped = false
