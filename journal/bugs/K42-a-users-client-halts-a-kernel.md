@@ -21,7 +21,10 @@ Two finds needed no false form. A file that a job had removed, and that the host
 
 **A wrong guess.** One seed seemed to read another user's output. It had run the same program with that job's arguments, which `ps` shows to all.
 
-**Left.** A client that sends beyond its credit can fill a kernel's memory, as a user's job can fill the disks. The hosts' RPCs were not fuzzed.
+**Left.** A client that sends beyond its credit can fill a kernel's memory, as a user's job can fill the disks.
+
+**The hosts' RPCs** were read, and given numbers that are out of range (`TestAHostRefusesFalseNumbers`). A negative host to pull from crashed the host, as would a `give up` with no successor. Both take the chip's own key.
+A user could have a host look at any number of instances. `rpc.check` now refuses all those. The decrees that one host proposes to another were not fuzzed, and an RPC's length has no bound.
 
 **Test.** `TestAnAlteredClientHarmsNobodyElse`, `TestAUsersFalseFramesHaltNoKernel` and `TestAnIndexThatPassesTheCheckCanBeRead`. The first was run on 50,000 seeds.
 

@@ -46,6 +46,16 @@ type rpc struct {
 	Succession *Succession `json:",omitempty"`
 }
 
+// check refuses what no honest caller sends. Its bounds are loose, since the caller may know of more hosts than this one does.
+func (e *rpc) check() error {
+	const most = 1 << 16
+	isFalse := func(number int) bool { return number < 0 || number >= most }
+	if isFalse(len(e.IDs)) || slices.ContainsFunc(e.IDs, isFalse) || isFalse(e.From) || e.Known < 0 || e.Depth > verify || e.Verb == giveUp && e.Succession == nil {
+		return fmt.Errorf("the RPC %.20q is malformed", e.Verb)
+	}
+	return nil
+}
+
 type verb string
 
 const (

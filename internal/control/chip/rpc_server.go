@@ -66,6 +66,9 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *instance.Pa
 	var answer outcome
 	decoder := json.NewDecoder(conn)
 	err := decoder.Decode(&e)
+	if err == nil {
+		err = e.check()
+	}
 	if err == nil && user != nil && e.Verb != greet {
 		if doubt := user.Confirm(); doubt != nil && e.Verb == send { // which has no outcome
 			return
