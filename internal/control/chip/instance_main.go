@@ -76,6 +76,7 @@ func serve(state string, args []string) error {
 	disk.WaitsForLost, cfg.LostFile = true, disk.Lost
 	engine := c.newEngine()
 	cfg.Gauge = instance.NewGauge(cfg, engine == nil)
+	cfg.Gauge.CountFilesOf(string(c.Store))
 	cfg.Overflow = instance.NewOverflow(cfg)
 	cfg.Census = func(caller *os.File, on instance.OnNode) { c.takePartAsInstance(ctx, caller, on, disk, engine) }
 	go c.Files().keepStored(ctx, disk)

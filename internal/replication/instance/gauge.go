@@ -26,6 +26,7 @@ type Gauge struct {
 	interpreted bool
 
 	frames  atomic.Int64 // the bytes of them that are in memory
+	mapped  mappedFiles
 	last    atomic.Pointer[reading]
 	telling sync.Mutex
 	// watching says that update will be called again. The last shrink came when shrunkAt bytes had been allocated.
@@ -81,6 +82,7 @@ func (g *Gauge) update() {
 		return
 	}
 	g.tell(g.frames.Load())
+	g.recountMapped()
 	heap := heapSize()
 	if !g.isLarge(heap) {
 		return
@@ -114,7 +116,7 @@ func (g *Gauge) tell(frames int64) (held int64) {
 	if held = anonymous() + frames; g.interpreted {
 		held = max(held-frames, heapSize()+frames) // Linux counts no frame that is yet to be touched
 	}
-	held += heapGrowth()
+	held += heapGrowth() + g.mapped.bytes.Load()
 	if g.telling.TryLock() { // the loop must not wait for a humble thread
 		defer g.telling.Unlock()
 		on, off := g.large, g.small
