@@ -163,13 +163,21 @@ func TestKeptOutputFitsInAKernelsShare(t *testing.T) {
 	}
 }
 
-// A compiler's translation would be in memory twice: as it is made, and in the store.
+// A compiler's translation would be in memory twice: as it is made, and in the store. All translations count against the host's
+// memory, mapped or not. The image's files do not: they take the same whether or not a chip runs.
 func TestAStoreOnTmpfsTakesFewTranslations(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
 	const script = `mkdir memory; mount -t tmpfs -o size=2g,mode=700 none memory; export ROOKERY_HOME=$PWD/memory/store
 		trap '"$0" down --state chip' EXIT
 		"$0" up --state chip --kernels 3 --host-memory 256m --image "$1"
+		maps=$(grep -lzxF "$PWD/chip" /proc/[0-9]*/cmdline 2>/dev/null | sed s/cmdline/smaps/); [ "$maps" ]
+		while [ ! -e ended ]; do
+			{ du -sk memory/store/translations | sed 's/^/Pss: /'; cat $maps; } 2>/dev/null |
+				awk '/^[0-9a-f]+-/ { other = $6 ~ "^/" && $6 !~ "^/memfd:" } /^Pss:/ && !other { kib += $2 } END { if (kib > 256 * 1024) print "the host holds", kib, "KiB" }'
+			sleep 0.1
+		done &
+		trap 'touch ended; wait; "$0" down --state chip' EXIT
 		"$0" exec --state chip sh -ec 'for x in c c++ c c++; do echo "int main() {}" | gcc -O2 -x $x -; done'
 		du -sm memory/store/translations | awk '$1 > 64 { print "translations take", $1, "MiB" }'`
 	cmd := exec.CommandContext(within(t, 3), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path, must(rig.Unpacked(debian(t)))(t))

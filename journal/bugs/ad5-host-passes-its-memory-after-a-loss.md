@@ -21,8 +21,10 @@ Such a store now takes translations only up to an eighth of `--host-memory`, and
 With a default tmpfs and the default `--host-memory`, a quarter of the room was that bound already. `TestAStoreOnTmpfsTakesFewTranslations` checks it.
 To make it on another disk was not tried, since the store would still hold it.
 
-**Still open.** The files of such a store that instances have mapped are not counted: the image's programs, and that eighth. On crowded cores the host passed 256 MiB in 2 runs of 24, with up to 265.
-Only `smaps_rollup` tells a process's part of them, and that walks all its pages. test/open/ad5-store-on-tmpfs-passes-host-memory shows it.
+**The store's own files.** With a store on tmpfs, a compiler took the mapped memory of a host of 256 MiB to 265, in 2 runs of 24. The guess was that guests' pages made way too late, since the mapped files were not counted.
+Counting them by `smaps_rollup` ([the patch](../experiments/counting-mapped-files.patch)) moved the peak only from 233-245 MiB to 217-237, in 12 runs each. A peak of 229 was 124 of the image's programs, 31 of translations, 72 of heaps, and next to no guests' pages.
+The image's files are in memory from their import until their removal, mapped or not and with no chip at all. To unmap them frees nothing, and to count them puts guests on the disk for nothing. So the reproducer measured wrongly, and the patch was dropped.
+Translations are the chip's doing, mapped or not. Their eighth is now set aside on such a host (`Config.SetAside`), and `TestAStoreOnTmpfsTakesFewTranslations` counts all of them with all that the processes hold.
 
 **Wrong guesses.** An eighth of 384 MiB was to be enough for growth that is yet to be told. Two checkpoints took 52 MiB at once, and the host held 404 for a second, so small hosts now leave 80.
 Moving every block took 2 MiB of disk for a single page, so those with under 32 stay.

@@ -20,6 +20,8 @@ Each of those has a bound of some MiB that knows nothing of the host. Guests' pa
 
 The last was not kept. It bounded nothing for `cat`, which was slower than that already, and a host that stays full would crawl for good.
 Nor does a tighter collector help: with `GOMEMLIMIT=16MiB` the reproducer had not ended after 150 s, where it took 27 and held 445 MiB without (one run each, on crowded cores).
+Nor does `GOGC=25`: with eight `cat` on a host of 256 MiB the peak was 356, where it was 375 and 388 (single runs). Each instance then holds about 30 MiB and each keeper up to 80, where an idle one holds 3.
+A heap profile near 270 MiB found 12 MB alive in an instance (kept output, encoded messages, entries, the pipe: 1 to 2 each) and 22 in a keeper (7 kept for the journal's files, 4 of its buffer, 7 of entries). So no single bound would do.
 A fix needs one budget for all the bytes that a host has under way, from which the credits of channels are taken.
 
 **Test.** None for what was kept.

@@ -75,8 +75,8 @@ func serve(state string, args []string) error {
 	cfg.KeepSpares = func() error { return c.Files().keepSparesNow(disk) }
 	disk.WaitsForLost, cfg.LostFile = true, disk.Lost
 	engine := c.newEngine()
+	cfg.SetAside = c.translationsOnTmpfs()
 	cfg.Gauge = instance.NewGauge(cfg, engine == nil)
-	cfg.Gauge.CountFilesOf(string(c.Store))
 	cfg.Overflow = instance.NewOverflow(cfg)
 	cfg.Census = func(caller *os.File, on instance.OnNode) { c.takePartAsInstance(ctx, caller, on, disk, engine) }
 	go c.Files().keepStored(ctx, disk)

@@ -46,7 +46,7 @@ func (c *Chip) newEngine() riscv.Engine {
 	if each := c.memoryForTranslations(); each != 0 {
 		jit.LimitPrivateMemory(int64(each))
 		jit.LimitScratch(int64(max(each, c.memoryHere()/32)))
-		jit.LimitCacheOnTmpfs(int64(c.memoryHere() / 8))
+		jit.LimitCacheOnTmpfs(int64(c.memoryHere() / tmpfsShare))
 	}
 	return jit.New(c.Store.Translations())
 }

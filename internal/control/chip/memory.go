@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/limits"
 	"rookery/internal/kernel/node"
@@ -18,6 +20,8 @@ const (
 	// Guests get guestSixteenths of what the instances leave. The rest is for checkpoints, Go's garbage,
 	// translations, and the kernels of an instance that is being stood in for.
 	guestSixteenths = 10
+	// A store on tmpfs takes translations up to one part in tmpfsShare.
+	tmpfsShare = 8
 	// leastShare is the least that a kernel can start with.
 	leastShare = config.LeastMemory
 )
@@ -43,6 +47,15 @@ func (c *Chip) memoryForTranslations() config.Bytes {
 	const part = 8
 	hosts := max(1, len(c.HostMemory))
 	return c.memoryHere() / part / config.Bytes((c.Layout().Instances()+hosts-1)/hosts)
+}
+
+// translationsOnTmpfs is how much of this host's memory the store may take for translations: none, unless it is on tmpfs.
+func (c *Chip) translationsOnTmpfs() int64 {
+	var disk unix.Statfs_t
+	if unix.Statfs(string(c.Store), &disk) != nil || disk.Type != unix.TMPFS_MAGIC {
+		return 0
+	}
+	return int64(c.memoryHere() / tmpfsShare)
 }
 
 // guestMemory is what guests may use of one of so many hosts, and how many kernels at most share that.

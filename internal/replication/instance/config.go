@@ -107,6 +107,8 @@ type Config struct {
 	Relapses int `json:"relapses,omitempty"`
 	// Memory is the bytes that this host has for the whole chip, or 0 if they are not known.
 	Memory int64 `json:"memory,omitempty"`
+	// SetAside is the part of that which files of the chip may take, and no process tells of.
+	SetAside int64
 	// Gauge, if it is set, counts this process against that. Overflow is then where the frames of its machines go that do not fit.
 	Gauge    *Gauge    `json:"-"`
 	Overflow *Overflow `json:"-"`

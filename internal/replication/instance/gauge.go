@@ -26,7 +26,6 @@ type Gauge struct {
 	interpreted bool
 
 	frames  atomic.Int64 // the bytes of them that are in memory
-	mapped  mappedFiles
 	last    atomic.Pointer[reading]
 	telling sync.Mutex
 	// watching says that update will be called again. The last shrink came when shrunkAt bytes had been allocated.
@@ -82,7 +81,6 @@ func (g *Gauge) update() {
 		return
 	}
 	g.tell(g.frames.Load())
-	g.recountMapped()
 	heap := heapSize()
 	if !g.isLarge(heap) {
 		return
@@ -116,7 +114,7 @@ func (g *Gauge) tell(frames int64) (held int64) {
 	if held = anonymous() + frames; g.interpreted {
 		held = max(held-frames, heapSize()+frames) // Linux counts no frame that is yet to be touched
 	}
-	held += heapGrowth() + g.mapped.bytes.Load()
+	held += heapGrowth()
 	if g.telling.TryLock() { // the loop must not wait for a humble thread
 		defer g.telling.Unlock()
 		on, off := g.large, g.small
@@ -149,7 +147,7 @@ func (g *Gauge) all() int64 {
 }
 
 func (g *Gauge) read(frames int64) *reading {
-	all := g.tell(frames) + heldBeside(g.cfg, g.large.Name())
+	all := g.tell(frames) + heldBeside(g.cfg, g.large.Name()) + g.cfg.SetAside
 	if all > g.cfg.Memory/4 {
 		all += heldBeside(g.cfg, g.small.Name())
 	}

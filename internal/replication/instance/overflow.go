@@ -24,7 +24,6 @@ func (o *Overflow) Backs(more int64) {
 	if g := o.cfg.Gauge; g != nil {
 		g.frames.Add(more)
 		g.all()
-		g.recountMapped()
 	}
 }
 
@@ -64,7 +63,7 @@ func (o *Overflow) hasRoom(dir string, all int64) bool {
 		all = max(all, forOthers)
 	}
 	var st unix.Statfs_t
-	return unix.Statfs(dir, &st) == nil && !isMemory(&st) && freeIn(&st, true) >= all && unix.Access(dir, unix.W_OK) == nil
+	return unix.Statfs(dir, &st) == nil && st.Type != unix.TMPFS_MAGIC && st.Type != unix.RAMFS_MAGIC && freeIn(&st, true) >= all && unix.Access(dir, unix.W_OK) == nil
 }
 
 // Damaged ends the process. It is started again, and its kernels are replayed from their logs.

@@ -105,3 +105,16 @@ func TestFramesMakeWayForAllLivingProcesses(t *testing.T) {
 		}
 	}
 }
+
+func TestFramesMakeWayForWhatIsSetAside(t *testing.T) {
+	const memory = 8 << 30
+	cfg := Config{Chip: Chip{State: t.TempDir(), Kernels: 3}, Memory: memory}
+	for aside, want := range map[int64]bool{0: false, memory / 4: true} {
+		cfg.SetAside = aside
+		g := NewGauge(cfg, false)
+		if g.frames.Store(memory / 3 * 2); g.isFull() != want {
+			t.Errorf("with %d MiB set aside, the host is full: %v", aside>>20, !want)
+		}
+		g.close()
+	}
+}
