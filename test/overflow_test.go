@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -99,17 +100,17 @@ func TestPagesMakeWayForHeapsThatGrowLater(t *testing.T) {
 
 func TestAStandInWithNoDiskKeepsToItsMemory(t *testing.T) {
 	t.Parallel()
-	waitsWithNoDisk(t, freeAddress(t), freeAddress(t), freeAddress(t))
+	waitsWithNoDisk(t, within(t, 3), freeAddress(t), freeAddress(t), freeAddress(t))
 }
 
 func TestAnHeirWithNoDiskKeepsToItsMemory(t *testing.T) {
 	t.Parallel()
-	waitsWithNoDisk(t, freeAddress(t), freeAddress(t), freeAddress(t), freeAddress(t))
+	waitsWithNoDisk(t, within(t, 3*3), freeAddress(t), freeAddress(t), freeAddress(t), freeAddress(t))
 }
 
-func waitsWithNoDisk(t *testing.T, addresses ...string) {
+func waitsWithNoDisk(t *testing.T, ctx context.Context, addresses ...string) {
 	needMounts(t)
-	cmd := exec.CommandContext(within(t, 3), "unshare", "-Urm", "bash", must(filepath.Abs("testdata/diskless.sh"))(t), rookery(t).Path, compile(t, crossCompiler, "testdata/heap.c"))
+	cmd := exec.CommandContext(ctx, "unshare", "-Urm", "bash", must(filepath.Abs("testdata/diskless.sh"))(t), rookery(t).Path, compile(t, crossCompiler, "testdata/heap.c"))
 	cmd.Args = append(cmd.Args, addresses...)
 	cmd.Dir = t.TempDir()
 	expect(t, "the output", run(t, cmd), "it waits\nit goes on\n")

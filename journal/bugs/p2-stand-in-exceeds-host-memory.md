@@ -65,6 +65,7 @@ It ran its inherited kernels all the same, and went past its limit, since "nothi
 
 **Not chosen.** To refuse the removal. The kernel would wait just as long, but a copy short, and no host can be added while another is silent and not removed. So nothing but the lost host itself could end that wait.
 
-**Test.** `TestAnHeirWithNoDiskKeepsToItsMemory`, which was the reproducer.
+**Test.** `TestAnHeirWithNoDiskKeepsToItsMemory`, which was the reproducer. It takes 27 s. Its first form gave its three scenes 150 s together, and failed once in 6 at a load of 350, where a write to tmpfs took 457 ms.
+The returning host had by all signs only just been started. Each scene now has those 150 s.
 
 **Cost.** Such a kernel waits where it used to run, though the machine may have more memory than `--host-memory` gives the chip.

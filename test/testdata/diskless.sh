@@ -8,7 +8,8 @@ cat <&3 >rookery && cat <&4 >heap && chmod +x rookery heap
 shift 2
 export TMPDIR=$work
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null' EXIT
-await() { until "$@" >/dev/null 2>&1; do ((SECONDS < 150)) || { tail ./*.log ./*.out >&2; exit 1; }; sleep 0.1; done; }
+end=150
+await() { until "$@" >/dev/null 2>&1; do ((SECONDS < end)) || { tail ./*.log ./*.out >&2; exit 1; }; sleep 0.1; done; }
 family() { for pid; do echo $pid; family $(cat /proc/$pid/task/*/children); done; }
 held() { for pid in $(family $1); do cat /proc/$pid/smaps_rollup; done 2>/dev/null | awk '/^Pss_(Anon|Shmem)/ { kib += $2 } END { print int(kib / 1024) }'; }
 settled() { grep "$@" || ./rookery status --state a 2>&1 | grep "$reason"; }
@@ -52,7 +53,8 @@ else
 	guest 3 rounds
 	await grep 'round 1' 2.out
 	await grep 'round 1' 3.out
-	kill -9 $(family ${hosts[3]})
+	kill -9 ${hosts[3]}
+	end=$((SECONDS + 150)) # the removal is a scene of its own, and so is the return
 	await grep 'host d was not heard from' a.log
 	echo >rounds
 	reason='has come from a lost host'
@@ -61,6 +63,7 @@ else
 	grep 'round 2' 3.out || echo it waits
 	checkHosts
 	start d
+	end=$((SECONDS + 150))
 	await grep 'round 2' 3.out
 fi
 echo it goes on
