@@ -12,3 +12,5 @@ To wait for a date that is not doubted was thought of. That would stop a chip wh
 **Test.** `TestTheMonotonicTimeRunsAfterABootWithASlowClock` in test.
 
 **Cost.** None. The time for which such a chip was down is not counted, since no clock knows it.
+
+**Checked again** at 35489534 with the reproducer of 6d5399bb: the time ran in 4 runs of 4.

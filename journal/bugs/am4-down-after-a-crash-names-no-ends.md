@@ -13,3 +13,5 @@ A note now names its chip too, so that one of an earlier chip in the folder coun
 
 **Cost.** `down` reads the logs of dead instances twice, and waits 3 s for a disk that hangs. Whoever puts back only `instances/` of a chip that had not stopped cleanly is refused: a backup is the whole folder.
 Not mended: on many hosts, two logs that are cut between a crash and the next start or `down`. Only a second sync after each could tell.
+
+**Checked again** at 35489534 with the reproducer of 6d5399bb. `up` refused in 6 runs of 6 with a small image, and in 2 of 4 with Debian's. In the other two a command had its 90 s run out at a load of 500, probably the image's import.
