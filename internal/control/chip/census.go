@@ -40,6 +40,10 @@ const (
 	stopStocking censusStep = "stop stocking"
 	// dropRest has a host and its instances give up all files but some.
 	dropRest censusStep = "drop"
+
+	// siftAsItIs and tellFound are the steps of findNeeds, which saves and drops nothing.
+	siftAsItIs censusStep = "sift"
+	tellFound  censusStep = "tell"
 )
 
 // A censusMessage asks for a step, or answers that.
@@ -214,8 +218,9 @@ func (c *Chip) keepFreeing(ctx context.Context) {
 	failures, trimmed, rested := 0, time.Now(), time.Now()
 	for pause := lookEvery; wait.Sleep(ctx, pause) && c.IsDescribed(); {
 		if pause = lookEvery; time.Since(trimmed) > trimEvery {
-			c.Store.TrimIfDue()
-			trimmed = time.Now()
+			if trimmed = time.Now(); c.Store.TakeTrimTurn() {
+				c.Store.TrimInTurn()
+			}
 		}
 		claim, err := c.StoreClaim()
 		if err != nil || errors.Is(tally.Merge(claim), store.ErrUnderReview) || !c.isCensusDue(claim, &tally, time.Now().After(rested)) {

@@ -44,7 +44,7 @@ func (o *rpcServer) greeting() greeting {
 		Process: o.process, Here: c.Here, Description: c.Description, Founders: c.Founders, ImageName: c.ImageName, Image: c.Image,
 		Decrees: c.Membership().Decrees(), HostMemory: c.HostMemory, Booted: booted, Filed: c.Filed, Moves: c.Instances().Moves, Mixed: c.MayBeMixed(),
 		JobBase: c.JobBase, Succession: o.succession, Unfilled: c.IsUnfilled(), Weights: c.Weights, Cores: c.HostCores, FounderCores: c.FounderCores,
-		Archive: c.archive, Filler: c.filler, Down: c.processes().IsDown(), Revoked: c.revokedKeys(),
+		Archive: c.archive, Filler: c.filler, Down: c.processes().IsDown(), Record: c.readRecord(),
 	}
 }
 
@@ -66,6 +66,9 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *instance.Pa
 	var answer outcome
 	decoder := json.NewDecoder(conn)
 	err := decoder.Decode(&e)
+	if err == nil {
+		err = e.check()
+	}
 	if err == nil && user != nil && e.Verb != greet {
 		if doubt := user.Confirm(); doubt != nil && e.Verb == send { // which has no outcome
 			return
