@@ -17,7 +17,7 @@ import (
 type machine struct {
 	verb string    // run or exec
 	chip *rig.Chip // nil for run
-	// clientServes says that a job's client serves its folders, and not a process of the chip.
+	// clientServes says that a job's client serves its folders or starts their server, and not the chip.
 	clientServes bool
 	// client prepares one of rookery's commands. The other client has another store, where a chip allows that.
 	client func(t *testing.T, other bool, command string, args ...string) *exec.Cmd
@@ -96,7 +96,7 @@ func hostedMachine(t *testing.T) *machine {
 
 // remoteMachine is a chip on three hosts, whose clients have the folders and use --connect.
 func remoteMachine(t *testing.T) *machine {
-	stores := map[bool]string{false: t.TempDir(), true: t.TempDir()}
+	stores := map[bool]string{false: laptopStore(t), true: laptopStore(t)}
 	chip, connect := threeHostsWithTheImage(t)
 	return &machine{verb: "exec", chip: chip, clientServes: true, client: func(t *testing.T, other bool, command string, args ...string) *exec.Cmd {
 		args = slices.Concat([]string{command}, connect, args)
@@ -130,13 +130,19 @@ func (m *machine) job(t *testing.T, script string, flags ...string) *session {
 // shell returns once a shell runs as a job.
 func (m *machine) shell(t *testing.T, flags ...string) *shell {
 	t.Helper()
-	return newShell(t, pinned+fails+"\n", func(args ...string) *exec.Cmd { return m.client(t, false, m.verb, append(flags, args...)...) })
+	return newShell(t, pinned+fails+"\n", func(args ...string) *exec.Cmd {
+		return apart(t, m.client(t, false, m.verb, append(flags, args...)...))
+	})
 }
 
 // attach gives a shell a new client.
 func (m *machine) attach(sh *shell) {
 	sh.t.Helper()
-	sh.session = begin(sh.t, m.client(sh.t, sh.otherClient, "attach", m.listing(sh).ID.String()))
+	cmd := m.client(sh.t, sh.otherClient, "attach", m.listing(sh).ID.String())
+	if home := storeOf(sh.cmd); home != "" { // on the same machine
+		cmd.Env = append(cmd.Env, store.HomeVariable+"="+home)
+	}
+	sh.session = begin(sh.t, cmd)
 	sh.await("begin")
 }
 
@@ -182,8 +188,11 @@ func (m *machine) pauseServer(sh *shell) (resume func()) {
 }
 
 func (m *machine) server(sh *shell) (pid int) {
-	if m.clientServes {
+	if m.chip == nil {
 		return sh.cmd.Process.Pid
+	} else if m.clientServes {
+		waitUntil(sh.t, "the client has a server", func() bool { pid = sh.backgroundServer(); return pid > 0 })
+		return pid
 	}
 	if !eventually(func() bool { pid = status(sh.t, m.chip).FolderServer; return pid > 0 }) {
 		sh.t.Fatal("no process serves the chip's folders")

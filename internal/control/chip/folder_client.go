@@ -30,25 +30,25 @@ func (c *Chip) hasLostOwnHost() bool {
 
 // A handover is a client's connection to the folder server (folder_server.go), for one folder.
 type handover struct {
-	chip     *Chip
-	dir      *os.File // or nil
-	offer    folder.Offer
-	mounts   int // as in the last reply
-	conn     *net.UnixConn
-	replies  *gob.Decoder
-	finished atomic.Bool // its job has ended
+	chip       *Chip
+	background bool     // the server is not the host's
+	dir        *os.File // or nil
+	offer      folder.Offer
+	mounts     int // as in the last reply
+	conn       *net.UnixConn
+	replies    *gob.Decoder
+	finished   atomic.Bool // its job has ended
 }
 
-// shareWithServer hands a folder to this host's server, and again to each that replaces it. If the host is lost,
+// shareWithServer hands a folder to a server, and again to each that replaces it. If the host is lost,
 // this process serves the folder from then on.
-func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
-	h := &handover{chip: c, dir: dir, offer: o}
+func (c *Chip) shareWithServer(ctx context.Context, h *handover, report func(folder.Report)) (SharedFolder, error) {
 	if err := h.connect(ctx); err != nil {
 		return SharedFolder{}, err
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	done := make(chan struct{})
-	shared := SharedFolder{h.offer.Folder, h.mounts, o.Limits, func(finished bool) {
+	shared := SharedFolder{h.offer.Folder, h.mounts, h.offer.Limits, func(finished bool) {
 		h.finished.Store(finished)
 		cancel()
 		<-done
@@ -61,7 +61,7 @@ func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer
 		}
 		if err == errHostLost || err == errOtherAccount {
 			var own SharedFolder
-			own, err = c.shareItself(ctx, dir, h.offer, report)
+			own, err = c.shareItself(ctx, h.dir, h.offer, report)
 			if err == nil {
 				<-ctx.Done()
 				own.Close(h.finished.Load())
@@ -100,19 +100,21 @@ func (h *handover) connect(ctx context.Context) error {
 	since, lost := time.Now(), false
 	err := wait.Until(ctx, func() bool {
 		reply, failure = h.offerOnce(ctx)
-		if failure != nil && !h.chip.processes().Running() {
+		if failure != nil && !h.chip.IsOutside() && !h.chip.processes().Running() {
 			since = time.Now()
 		}
 		lost = failure != nil && h.chip.hasLostOwnHost()
-		return failure == nil || lost || time.Since(since) > cutLimit
+		return failure == nil || lost || errors.As(failure, new(launchError)) || time.Since(since) > cutLimit
 	})
 	switch {
 	case err != nil:
 		return err
 	case lost:
 		return errHostLost
+	case errors.As(failure, new(launchError)):
+		return failure
 	case failure != nil:
-		return fmt.Errorf("the chip's folder server does not answer (%w): %s", failure, h.chip.FolderProcess().LastWords())
+		return fmt.Errorf("the chip's folder server does not answer (%w): %s", failure, h.site().process().LastWords())
 	case reply.OtherAccount:
 		err = errOtherAccount
 	case reply.NotServed:
@@ -127,12 +129,26 @@ func (h *handover) connect(ctx context.Context) error {
 	return err
 }
 
+func (h *handover) site() folderSite {
+	if h.background {
+		return h.chip.backgroundSite()
+	}
+	return h.chip.hostSite()
+}
+
+func (h *handover) dial() (*net.UnixConn, error) {
+	if h.background {
+		return h.chip.dialBackground()
+	}
+	return h.site().dial()
+}
+
 // offerOnce leaves the connection open unless it fails.
 func (h *handover) offerOnce(ctx context.Context) (reply folderReply, _ error) {
 	if ctx.Err() != nil {
 		return reply, ctx.Err()
 	}
-	conn, err := atFolderSocket(h.chip, func(address *net.UnixAddr) (*net.UnixConn, error) { return net.DialUnix("unix", nil, address) })
+	conn, err := h.dial()
 	if err != nil {
 		return reply, err
 	}

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -26,8 +27,8 @@ import (
 	"rookery/internal/wait"
 )
 
-// Each host of a chip that stays up has one folder server, a process that its supervisor keeps running. A client hands it
-// a folder over a unix socket: one byte with descriptors of the folder and of its mounts, and then a folderRequest.
+// Each host of a chip that stays up has one folder server, a process that its supervisor keeps running. Other clients start their own
+// (folder_background.go). A client hands it a folder over a unix socket: one byte with descriptors of the folder and of its mounts, and then a folderRequest.
 // It gets a folderReply, and then a folder.Report now and then. It keeps the connection open for as long as it wants the folder served, and sends
 // one more byte if its job has ended by then.
 //
@@ -63,16 +64,35 @@ type folderRecord struct {
 	Top   folder.Top
 }
 
-// FolderServer returns the pid of this host's folder server, or 0.
-func (c *Chip) FolderServer() int { return c.FolderProcess().PID() }
+// A folderSite is where a folder server has its files.
+type folderSite struct {
+	// dir has its socket, lock and log, and records its folderRecords.
+	dir, records string
+}
+
+func (c *Chip) hostSite() folderSite { return folderSite{c.Path("processes"), c.Path("folders")} }
+
+func (s folderSite) process() process.Role { return process.Role(filepath.Join(s.dir, "folders")) }
+
+// FolderServer returns the pid of this host's folder server, or from outside that of this process's background server. It is 0 if there is none.
+func (c *Chip) FolderServer() int {
+	if c.IsOutside() {
+		return c.backgroundSite().process().PID()
+	}
+	return c.FolderProcess().PID()
+}
 
 // serveFolders is the life of a folder server.
 func serveFolders(state string, flags []string) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGXFSZ)
+	unix.Umask(0o022)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	ballast := make([]byte, 32<<20) // takes no memory itself, and keeps a small heap from being collected all the time
 	defer runtime.KeepAlive(ballast)
+	if slices.Contains(flags, process.BackgroundFlag) {
+		return serveInBackground(ctx, state)
+	}
 	c, err := Open(state)
 	if err != nil {
 		return err
@@ -84,44 +104,113 @@ func serveFolders(state string, flags []string) error {
 		return err
 	}
 	c.countAs(ctx, instance.FolderHelper)
-	listener, err := c.listenForFolders()
+	listener, err := c.hostSite().listen()
 	if err != nil {
 		return err
 	}
 	config := c.FolderConfig(len(c.Hosts) > 1)
-	config.Linger, config.Began, config.Ended = folderLinger, c.recordFolder, c.forgetFolder
+	config.Linger, config.Supervised = folderLinger, true
 	if slices.Contains(flags, process.LockerFlag) {
 		config.Locker = folder.OpenLocker(lockerFD, lockerFD+1)
 	}
-	pool, limits := folder.NewPool(config), &recentLimits{chip: c}
-	records, _ := os.ReadDir(c.Path("folders")) // without them, the folders are out of reach until `attach`
-	for _, record := range records {
-		go c.resumeFolder(pool, filepath.Join(c.Path("folders"), record.Name()))
-	}
-	go func() {
-		for {
-			conn, err := listener.AcceptUnix()
-			if err != nil {
-				log.Print(err)
-				time.Sleep(time.Second)
-				continue
-			}
-			go serveFolderClient(pool, limits, conn)
-		}
-	}()
+	s := c.newFolderService(c.hostSite(), config)
+	go s.accept(listener)
 	isDisowned := c.FolderProcess().WatchClaim()
 	for wanted := true; wanted && wait.Sleep(ctx, time.Second); {
 		wanted = !isDisowned() && !c.processes().IsDown() && !hostfile.IsGone(c.Path("processes/"+folderSocket))
 	}
-	// The chip keeps each change until it has been synced. So this only tidies up, and a disk that hangs must not hold it up.
-	time.AfterFunc(2*time.Second, func() { os.Exit(0) })
-	pool.Close()
+	s.stop()
 	return nil
 }
 
+// A folderService is the work of a folder server's process.
+type folderService struct {
+	chip   *Chip
+	site   folderSite
+	pool   *folder.Pool
+	limits *recentLimits
+	// vacated is nudged when a client or a folder has gone.
+	vacated chan struct{}
+
+	mu sync.Mutex
+	// clients also counts the folders that are being taken over.
+	clients          int
+	visited, closing bool
+}
+
+// newFolderService takes over the folders of the site's last server.
+func (c *Chip) newFolderService(site folderSite, config folder.Config) *folderService {
+	s := &folderService{chip: c, site: site, limits: &recentLimits{chip: c}, vacated: make(chan struct{}, 1)}
+	config.Began, config.Ended = s.recordFolder, s.forgetFolder
+	s.pool = folder.NewPool(config)
+	records, _ := os.ReadDir(site.records) // without them, the folders are out of reach until `attach`
+	s.clients = len(records)
+	for _, record := range records {
+		go func() {
+			defer s.leave()
+			s.resumeFolder(filepath.Join(site.records, record.Name()))
+		}()
+	}
+	return s
+}
+
+func (s *folderService) accept(listener *net.UnixListener) {
+	for {
+		conn, err := listener.AcceptUnix()
+		if err != nil {
+			log.Print(err)
+			time.Sleep(time.Second)
+			continue
+		}
+		if !s.enter() {
+			conn.Close() // so the client starts another server
+			continue
+		}
+		go func() {
+			defer s.leave()
+			serveFolderClient(s.pool, s.limits, conn)
+		}()
+	}
+}
+
+func (s *folderService) enter() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.clients, s.visited = s.clients+1, true
+	return !s.closing
+}
+
+func (s *folderService) leave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.clients--
+	s.nudge()
+}
+
+func (s *folderService) nudge() {
+	select {
+	case s.vacated <- struct{}{}:
+	default:
+	}
+}
+
+// closeIfVacant reports whether the last client and the last folder have gone. It then takes no other.
+func (s *folderService) closeIfVacant() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closing = s.visited && s.clients == 0 && s.pool.IsEmpty()
+	return s.closing
+}
+
+// stop goes before the process ends. The chip keeps each change until it has been synced. So this only tidies up, and a disk that hangs must not hold it up.
+func (s *folderService) stop() {
+	time.AfterFunc(2*time.Second, func() { os.Exit(0) })
+	s.pool.Close()
+}
+
 // atFolderSocket gives the socket's address, by way of a descriptor, since an address may have only 108 bytes.
-func atFolderSocket[T any](c *Chip, use func(*net.UnixAddr) (T, error)) (none T, _ error) {
-	dir, err := os.Open(c.Path("processes"))
+func atFolderSocket[T any](site folderSite, use func(*net.UnixAddr) (T, error)) (none T, _ error) {
+	dir, err := os.Open(site.dir)
 	if err != nil {
 		return none, err
 	}
@@ -129,12 +218,24 @@ func atFolderSocket[T any](c *Chip, use func(*net.UnixAddr) (T, error)) (none T,
 	return use(&net.UnixAddr{Net: "unix", Name: hostfile.At(int(dir.Fd()), folderSocket)})
 }
 
-func (c *Chip) listenForFolders() (*net.UnixListener, error) {
-	return atFolderSocket(c, func(address *net.UnixAddr) (*net.UnixListener, error) {
-		_ = os.Remove(address.Name) // an earlier server's
-		unix.Umask(0o177)           // so that only the chip's user can connect
-		defer unix.Umask(0o022)
-		return net.ListenUnix("unix", address)
+func (s folderSite) dial() (*net.UnixConn, error) {
+	return atFolderSocket(s, func(address *net.UnixAddr) (*net.UnixConn, error) { return net.DialUnix("unix", nil, address) })
+}
+
+// listen takes the place of an earlier server's socket. Only this user can connect.
+func (s folderSite) listen() (*net.UnixListener, error) {
+	return atFolderSocket(s, func(address *net.UnixAddr) (*net.UnixListener, error) {
+		_ = os.Remove(address.Name)
+		private := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) { // bind gives the file the socket's mode
+			failure := socket.Control(func(fd uintptr) { err = unix.Fchmod(int(fd), 0o600) })
+			return errors.Join(failure, err)
+		}}
+		listener, err := private.Listen(context.Background(), address.Net, address.Name)
+		if err != nil {
+			return nil, err
+		}
+		listener.(*net.UnixListener).SetUnlinkOnClose(false)
+		return listener.(*net.UnixListener), nil
 	})
 }
 
@@ -207,22 +308,22 @@ func receiveDescriptors(conn *net.UnixConn) (dir, mounts *os.File, _ error) {
 	return os.NewFile(uintptr(fds[0]), "a client's folder"), os.NewFile(uintptr(fds[1]), "its mounts"), nil
 }
 
-func (c *Chip) folderRecordPath(f foldermsg.Folder) string {
-	return c.Path(fmt.Sprintf("folders/%x-%x-%x-%x", f.Account, f.Top.Device, f.Top.Inode, f.Top.Birth))
+func (s folderSite) recordPath(f foldermsg.Folder) string {
+	return filepath.Join(s.records, fmt.Sprintf("%x-%x-%x-%x", f.Account, f.Top.Device, f.Top.Inode, f.Top.Birth))
 }
 
-func (c *Chip) recordFolder(o folder.Offer, top folder.Top) {
+func (s *folderService) recordFolder(o folder.Offer, top folder.Top) {
 	if o.Folder.Sparse { // each of its jobs has a client, which offers it again
 		return
 	}
 	var text bytes.Buffer
 	err := gob.NewEncoder(&text).Encode(folderRecord{o, top})
-	if old, _ := os.ReadFile(c.folderRecordPath(o.Folder)); err == nil && !bytes.Equal(old, text.Bytes()) {
-		_ = os.Mkdir(c.Path("folders"), 0o700) // if it is missing still, the write says so
-		if c.Durability == instance.Power {
-			err = errors.Join(hostfile.Write(c.folderRecordPath(o.Folder), text.Bytes()), hostfile.SyncDir(c.State))
+	if old, _ := os.ReadFile(s.site.recordPath(o.Folder)); err == nil && !bytes.Equal(old, text.Bytes()) {
+		_ = os.Mkdir(s.site.records, 0o700) // if it is missing still, the write says so
+		if s.chip.Durability == instance.Power {
+			err = errors.Join(hostfile.Write(s.site.recordPath(o.Folder), text.Bytes()), hostfile.SyncDir(filepath.Dir(s.site.records)))
 		} else {
-			err = replaceFile(c.folderRecordPath(o.Folder), text.String())
+			err = replaceFile(s.site.recordPath(o.Folder), text.String())
 		}
 	}
 	if err != nil {
@@ -230,23 +331,24 @@ func (c *Chip) recordFolder(o folder.Offer, top folder.Top) {
 	}
 }
 
-func (c *Chip) forgetFolder(f foldermsg.Folder, failure error) {
+func (s *folderService) forgetFolder(f foldermsg.Folder, failure error) {
+	defer s.nudge()
 	if failure != nil && !errors.As(failure, new(folder.GoneError)) {
 		log.Print(failure)
 		return
 	}
-	os.Remove(c.folderRecordPath(f))
+	os.Remove(s.site.recordPath(f))
 }
 
 // resumeFolder serves a folder that an earlier server had, until the chip says that no job has it.
-func (c *Chip) resumeFolder(pool *folder.Pool, path string) {
+func (s *folderService) resumeFolder(path string) {
 	var record folderRecord
 	text, err := os.ReadFile(path)
 	if err == nil {
 		err = gob.NewDecoder(bytes.NewReader(text)).Decode(&record)
 	}
 	if err == nil {
-		err = record.share(pool, c.folderAccount())
+		err = record.share(s.pool, s.chip.folderAccount())
 	}
 	if err != nil {
 		log.Printf("the folder %q is out of reach until a client attaches: %v", record.Top.Path, err)

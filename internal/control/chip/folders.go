@@ -37,15 +37,20 @@ type SharedFolder struct {
 // The offer of a sparse folder need not have the FolderLimits, which cost a short job too much: its server adds them.
 //
 // On a host of a chip that stays up, that host's folder server does it, and goes on without this process for as long as a
-// job has the folder. Anywhere else this process does it, and so it does if that server has other rights than it has itself.
+// job has the folder. So does a background server from outside, or if the host's has other rights than this process.
+// This process does it only if the job ends with it, or its host has been lost.
 func (c *Chip) ShareFolder(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
+	shared, err := SharedFolder{}, errOtherAccount
 	if !c.IsOutside() && !c.OwnerServes {
-		shared, err := c.shareWithServer(ctx, dir, o, report)
-		if err != errOtherAccount && err != errHostLost {
-			return shared, err
-		}
+		shared, err = c.shareWithServer(ctx, &handover{chip: c, dir: dir, offer: o}, report)
 	}
-	return c.shareItself(ctx, dir, o, report)
+	if err == errOtherAccount && !c.IsTemporary() && !c.OwnerServes && o.Sparse == 0 {
+		shared, err = c.shareWithServer(ctx, &handover{chip: c, dir: dir, offer: o, background: true}, report)
+	}
+	if err == errOtherAccount || err == errHostLost {
+		return c.shareItself(ctx, dir, o, report)
+	}
+	return shared, err
 }
 
 // shareItself has this process serve a folder.
@@ -95,9 +100,11 @@ func (c *Chip) ledgerFolder() (string, error) {
 
 var sweepLedgers sync.Once
 
+// abandoned is the age at which the files of a server that was killed are removed.
+const abandoned = 30 * 24 * time.Hour
+
 // removeAbandonedLedgers removes those of servers that were killed long ago.
 func removeAbandonedLedgers(dir string) {
-	const abandoned = 30 * 24 * time.Hour
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
 		stem, isLog := strings.CutSuffix(filepath.Join(dir, e.Name()), ".log")
@@ -243,10 +250,15 @@ func (c *Chip) FolderGateway() int { return c.folderAccount().Gateway(c.Kernels(
 
 // RootAccount is the one that has this process's root as a sparse folder. Each root has its own, and so has each set of mounts.
 func (c *Chip) RootAccount() foldermsg.Account {
+	which := foldermsg.Account(crc32.ChecksumIEEE(ownRoot())) + 1
+	own, kernels := c.folderAccount(), foldermsg.Account(c.Kernels())
+	return (own/kernels/2+which)*kernels + own%kernels
+}
+
+// ownRoot tells this process's root and mount namespace from all others that exist now.
+func ownRoot() []byte {
 	var root syscall.Stat_t
 	_ = syscall.Stat("/", &root)                  // or else it cannot be served either
 	mounts, _ := os.Readlink("/proc/self/ns/mnt") // likewise
-	which := foldermsg.Account(crc32.ChecksumIEEE(fmt.Append(nil, mounts, root.Dev, root.Ino))) + 1
-	own, kernels := c.folderAccount(), foldermsg.Account(c.Kernels())
-	return (own/kernels/2+which)*kernels + own%kernels
+	return fmt.Append(nil, mounts, root.Dev, root.Ino)
 }

@@ -143,7 +143,7 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 			g.tellNameless(n, f, file, g.files.Look(file).links)
 		}
 	}
-	if f.lingers || f.outlived && len(f.servers) == 0 {
+	if f.lingers || f.outlived || len(f.servers) > 0 {
 		gatewayPart.Of(n).tidy(n, f)
 	}
 }

@@ -36,6 +36,8 @@ type Config struct {
 	Ahead bool
 	// Linger is for how long a server goes on once no job has its folder, unless many others follow it. If it is 0, a server ends with its last Share.
 	Linger time.Duration
+	// Supervised says that another process takes the place of this one when it dies, though it has no client.
+	Supervised bool
 	// Began, if it is set, is told of each Share, with the top that is served. Ended is told when a server has stopped, with nil if it was not needed.
 	Began func(o Offer, top Top)
 	Ended func(f foldermsg.Folder, err error)
@@ -369,6 +371,13 @@ func (p *Pool) Close() {
 	for _, s := range servers {
 		<-s.ended
 	}
+}
+
+// IsEmpty reports whether it has no server.
+func (p *Pool) IsEmpty() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.servers) == 0
 }
 
 func (p *Pool) sharesOf(s *server) []*Share {

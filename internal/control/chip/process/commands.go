@@ -10,13 +10,14 @@ import (
 const (
 	InstanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME]
 	SupervisorCommand = "_supervisor" // STATE --memo NAME [--first] [--tied|--temporary]
-	FoldersCommand    = "_folders"    // STATE [--locker]
+	FoldersCommand    = "_folders"    // STATE [--locker|--background]
 	RescuerCommand    = "_rescuer"    // STATE
 	FirstFlag         = "--first"
 	ArrivedFlag       = "--arrived"
 	RelapsesFlag      = "--relapses"
 	MemoFlag          = "--memo"
 	LockerFlag        = "--locker"
+	BackgroundFlag    = "--background"
 	TiedFlag          = "--tied"
 	TemporaryFlag     = "--temporary"
 )

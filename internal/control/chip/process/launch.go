@@ -15,13 +15,13 @@ const Self = "/proc/self/exe"
 
 // Launch describes how to start this program again in some role.
 type Launch struct {
-	Args   []string
-	Stdin  *os.File   // nil for none
-	Memo   *os.File   // or nil. It becomes memoFD
-	Locker []*os.File // or nil. They become lockerFD and the next
-	Output string     // a file to append to
-	Env    []string   // besides this process's own, which win
-	Sys    syscall.SysProcAttr
+	Args    []string
+	Stdin   *os.File   // nil for none
+	Memo    *os.File   // or nil. It becomes memoFD
+	Sockets []*os.File // or nil. They become descriptor 3 and the next
+	Output  string     // a file to append to
+	Env     []string   // besides this process's own, which win
+	Sys     syscall.SysProcAttr
 }
 
 // Start returns the pid of a child, which the caller must reap.
@@ -42,7 +42,7 @@ func (l Launch) Start() (int, error) {
 	if l.Memo != nil {
 		files = append(files, l.Memo.Fd())
 	}
-	for _, socket := range l.Locker {
+	for _, socket := range l.Sockets {
 		files = append(files, socket.Fd())
 	}
 	pid, err := syscall.ForkExec(Self, append([]string{"rookery"}, l.Args...), &syscall.ProcAttr{

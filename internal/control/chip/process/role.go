@@ -38,6 +38,9 @@ func (p Role) Claim() error {
 	return err
 }
 
+// Resign follows Claim, in a process that is about to end and leaves no file behind.
+func (p Role) Resign() error { return hostfile.Remove(string(p) + ".lock") }
+
 // WatchClaim follows claim. What it returns reports whether the lock has lost its name, so that no command can find the caller.
 func (p Role) WatchClaim() func() bool {
 	claimed, unknown := os.Stat(string(p) + ".lock")

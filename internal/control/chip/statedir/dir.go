@@ -13,6 +13,7 @@
 //	rookery.bin        the program that made the chip, which a later release runs to upgrade it (version.go)
 //	room               has how much of the store's disk was free when the supervisor began
 //	roots/             names the roots that jobs with mounts have had
+//	servers/           has the sockets of the folder servers that clients have started (chip/folder_background.go)
 //	starts, starts.N   count the starts and stops (starts.go)
 //	uses-store         is what the store's links lead to, and names the chip's claim there
 //	processes/N.lock   locked by the process of instance N, which is how its pid is found

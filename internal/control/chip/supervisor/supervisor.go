@@ -237,7 +237,7 @@ func (s *supervisor) tendFolderServer() time.Duration {
 	if s.locker == nil {
 		s.locker, _ = folder.LockerSockets() // or else jobs' locks end with the server
 	}
-	l := process.Launch{Args: []string{process.FoldersCommand, s.chip.State}, Output: p.Log(), Locker: s.locker}
+	l := process.Launch{Args: []string{process.FoldersCommand, s.chip.State}, Output: p.Log(), Sockets: s.locker}
 	if s.locker != nil {
 		l.Args = append(l.Args, process.LockerFlag)
 	}
