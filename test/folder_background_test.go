@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"rookery/internal/harness/rig"
 	"rookery/internal/storage/store"
 )
 
@@ -54,7 +55,7 @@ func killAndAwait(p *os.Process) {
 // kill ends a shell's client. With --connect it ends its server too, as the loss of their machine would.
 func (sh *shell) kill() {
 	if pid := sh.backgroundServer(); pid != 0 {
-		defer killAndAwait(must(os.FindProcess(pid))(sh.t))
+		defer killAndAwait(must(rig.Hold(pid))(sh.t))
 	}
 	sh.session.kill()
 }
@@ -64,7 +65,7 @@ func laptopStore(t *testing.T) string {
 	home := t.TempDir()
 	t.Cleanup(func() { // those of jobs that were never collected
 		for _, pid := range backgroundServers(home) {
-			killAndAwait(must(os.FindProcess(pid))(t))
+			killAndAwait(must(rig.Hold(pid))(t))
 		}
 	})
 	return home
@@ -132,7 +133,7 @@ func TestAFoldersServerOutlivesAClientThatConnects(t *testing.T) {
 			cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 			job := begin(t, cmd)
 			job.await("started")
-			must(0, syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL))(t)
+			must(0, rig.SignalGroup(cmd.Process, syscall.SIGKILL))(t)
 			_ = cmd.Wait()
 			expectLive(t, dir)
 			run(t, l.client(t, false, "kill", "--discard", "bereft"))
@@ -143,7 +144,7 @@ func TestAFoldersServerOutlivesAClientThatConnects(t *testing.T) {
 			id := l.detach(t, echoWord, dir)
 			job := l.job(t, "echo started; "+echoWord, "--dir", other)
 			job.await("started")
-			killAndAwait(must(os.FindProcess(job.backgroundServer()))(t))
+			killAndAwait(must(rig.Hold(job.backgroundServer()))(t))
 			expectLive(t, dir)
 			expectLive(t, other)
 			job.ends(0)
