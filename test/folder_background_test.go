@@ -24,7 +24,12 @@ func storeOf(cmd *exec.Cmd) (home string) {
 }
 
 // backgroundServers are those of the clients with --connect that have a store.
-func backgroundServers(home string) []int { return processesNaming(home + "/connected/") }
+func backgroundServers(home string) []int {
+	if home == "" {
+		return nil
+	}
+	return processesNaming(home + "/connected/")
+}
 
 // backgroundServer returns that of a running client with --connect, or 0.
 func (s *session) backgroundServer() int {
@@ -32,7 +37,7 @@ func (s *session) backgroundServer() int {
 		namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid))
 		return namespace
 	}
-	if slices.Contains(s.cmd.Args, "--connect") && storeOf(s.cmd) != "" {
+	if slices.Contains(s.cmd.Args, "--connect") {
 		for _, pid := range backgroundServers(storeOf(s.cmd)) {
 			if mounts(pid) == mounts(s.cmd.Process.Pid) {
 				return pid
@@ -63,12 +68,14 @@ func (sh *shell) kill() {
 // laptopStore returns a new store for clients with --connect.
 func laptopStore(t *testing.T) string {
 	home := t.TempDir()
-	t.Cleanup(func() { // those of jobs that were never collected
-		for _, pid := range backgroundServers(home) {
-			killAndAwait(must(rig.Hold(pid))(t))
-		}
-	})
+	t.Cleanup(func() { killBackgroundServers(t, home) }) // those of jobs that were never collected
 	return home
+}
+
+func killBackgroundServers(t *testing.T, home string) {
+	for _, pid := range backgroundServers(home) {
+		killAndAwait(must(rig.Hold(pid))(t))
+	}
 }
 
 // apart puts a client with --connect on a machine of its own, so that it shares its server with no other.
@@ -93,6 +100,11 @@ func (m *machine) laptop(t *testing.T) laptop {
 		return cmd
 	}
 	return laptop{&own, home}
+}
+
+// detach starts a job whose server stays, and returns its id.
+func (l laptop) detach(t *testing.T, script, dir string) string {
+	return strings.TrimSpace(run(t, l.command(t, script, "--detach", "--dir", dir)))
 }
 
 func (l laptop) awaitNothingLeft(t *testing.T) {

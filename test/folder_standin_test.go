@@ -14,9 +14,11 @@ func onHostsAndOutside(t *testing.T) (inside, outside *machine) {
 	return machineOf(outside.chip), outside
 }
 
-// detach starts a job, and returns its id.
+// detach starts a job, and returns its id. With --connect its machine is then lost.
 func (m *machine) detach(t *testing.T, script, dir string) string {
-	return strings.TrimSpace(run(t, m.command(t, script, "--detach", "--dir", dir)))
+	cmd := apart(t, m.command(t, script, "--detach", "--dir", dir))
+	defer killBackgroundServers(t, storeOf(cmd))
+	return strings.TrimSpace(run(t, cmd))
 }
 
 // startedBy has another program run a command.

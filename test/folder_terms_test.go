@@ -140,7 +140,7 @@ func TestANewDirectoryGetsNoChangesOfARemovedOneWithItsNumber(t *testing.T) {
 	expect(t, "the new directory", m.job(t, "ls", "--dir", dir+"/"+reused).ends(0)+onHost(t, dir, "ls "+reused), "")
 }
 
-// There a directory's handle has no generation. A client with other ids than the chip's serves its folders itself.
+// There a directory's handle has no generation. A client with other ids than the chip's starts its own server, which ends with its files.
 func TestDirectoriesAreToldApartOnTheOverlayOfAUserNamespace(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
@@ -159,6 +159,7 @@ func TestDirectoriesAreToldApartOnTheOverlayOfAUserNamespace(t *testing.T) {
 		job mkfifo /tmp/old /tmp/low /tmp/old.done /tmp/low.done
 		for name in old low; do
 			job --detach --name $name --dir all/$name sh -c "read x </tmp/$name; : >product; echo >/tmp/$name.done" >&2
+			rm -r chip/servers; while grep -qsaP "$PWD/chip\0--background" /proc/[0-9]*/cmdline; do sleep 0.1; done
 			job sh -c "echo >/tmp/$name; read x </tmp/$name.done"
 		done
 		touch all/low

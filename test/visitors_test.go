@@ -71,9 +71,11 @@ func TestAFollowerKnowsWhetherTheChangesAreInTheFolder(t *testing.T) {
 	t.Parallel()
 	hosts, running, addresses, key := startHostsOf(t, equalCores(3))
 	dir, job := t.TempDir(), []string{"sh", "-c", "until [ -e /tmp/go ]; do :; done; echo made >result"}
-	laptop := rookery(t).With("ROOKERY_HOME", t.TempDir())
+	home := laptopStore(t)
+	laptop := rookery(t).With("ROOKERY_HOME", home)
 	run(t, on(t, hosts[0], "exec", append([]string{"--detach", "--name", "near", "--dir", dir}, job...)...))
 	run(t, laptop.Command(within(t, 1), append([]string{"exec", "--connect", addresses[1], "--key", key, "--detach", "--name", "far", "--dir", t.TempDir()}, job...)...))
+	killBackgroundServers(t, home)
 	running[0].kill()
 	waitUntil(t, "no process of h0 can serve the folder", func() bool { return len(processesNaming(hosts[0].State)) == 0 })
 	run(t, on(t, hosts[1], "exec", "sh", "-c", ": >/tmp/go"))
