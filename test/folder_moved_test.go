@@ -2,11 +2,13 @@ package test
 
 import (
 	"os"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
 
-// The job prints nothing, so the chip has not yet told the folder's server where it is. No job has listed the new place.
+// The job prints nothing, so only its chdir has told the folder's server where it is. No job has listed the new place.
 func TestADirectoryMovesJustAfterAJobHasEnteredIt(t *testing.T) {
 	onAllMachines(t, func(t *testing.T, m *machine) {
 		for _, c := range []struct{ enter, use, want string }{
@@ -39,7 +41,9 @@ func TestADirectoryMovesWhileItsFolderIsOutOfReach(t *testing.T) {
 	sh.kill()
 	onHost(t, dir, "mkdir new; mv d new")
 	m.attach(sh)
-	expect(t, "the file", sh.do("echo 2 >b; cat a"), "1\n")
+	said := sh.do("fails cat a 2>&1; fails ls 2>&1; fails touch b 2>&1")
+	expect(t, "the errors in "+said, strconv.Itoa(strings.Count(said, "Stale file handle")), "3")
+	expect(t, "the file by its new path", sh.do("cd /job/new/d; echo 2 >b; cat a"), "1\n")
 	sh.exits(0)
 	expect(t, "the folder", onHost(t, dir, "grep -r . | sort"), "new/d/a:1\nnew/d/b:2\n")
 }

@@ -51,6 +51,8 @@ func TestAWatchIsToldWhatTheHostDoesToNames(t *testing.T) {
 			`mkfifo wrote go gone; perl -e 'open F, q(>>src/f); syswrite F, 1; syswrite STDOUT, $/; open G, q(go); <G>; close F; rename q(src/f), q(src/g); open G, q(>gone); print G $/' >wrote 2>&1 & read x <wrote`, closeNow}},
 		"a file with two names is closed late": {"src/f", []string{"ln src/f src/g", write, closeNow}},
 		"a file loses both its names":          {"src src/f", []string{"ln src/f src/g", "rm src/f src/g"}},
+		"a file moves to where nobody looks":   {"src/f", []string{"mv src/f far", "echo 3 >>far/f"}},
+		"a file moves up":                      {"src/f", []string{"mv src/f .", "echo 3 >>f"}},
 		"a directory is moved away":            {"src/sub", []string{"mv src/sub src/moved", "mkdir src/moved/new"}},
 	} {
 		play := func(t *testing.T, dir string, watcher *exec.Cmd, due [][]string) (told [][]string) {
@@ -98,6 +100,20 @@ func TestWatchesAreToldOfAllThatGoesWithADirectory(t *testing.T) {
 			expect(t, "the events", fmt.Sprint(events), fmt.Sprint(slices.Sorted(slices.Values(append([]string{".", "watching"}, want...)))))
 		})
 	}
+}
+
+// The command is paused likewise. No job has seen the file's other name.
+func TestAWatchEndsWithALastNameThatIsOutsideTheFolder(t *testing.T) {
+	t.Parallel()
+	root := folderWith(t, "mkdir -p p/d; : >p/d/f; ln p/d/f g")
+	guest := compile(t, crossCompiler, "testdata/watcher.c")
+	s := begin(t, rookery(t).With("ROOKERY_STATE", "").Command(within(t, 1), "run", "--kernels", "3", "--dir", root+"/p", guest, "d/f"))
+	s.await("watching\n")
+	s.stop()
+	onHost(t, root, "rm g p/d/f")
+	s.resume()
+	s.enter("3\n")
+	s.await("d/f:deleted")
 }
 
 func TestAWatchIsToldOfACloseAfterALostServer(t *testing.T) {

@@ -339,7 +339,7 @@ func (a *alteredUser) answerAsServer(m any) []any {
 	case foldermsg.Lock:
 		return []any{foldermsg.Locked{Question: m.Question}}
 	case foldermsg.Locate:
-		return []any{foldermsg.Located{Question: m.Question, Path: "dir/inner", Stat: a.stat(m.ID.Inode)}}
+		return []any{foldermsg.Located{Question: m.Question, Path: "dir/inner", Stat: a.stat(5)}}
 	case foldermsg.Change:
 		state := func(t foldermsg.Target) foldermsg.State {
 			if t.Seen.Version.Ctime++; t.Seen.ID.Inode == 0 {

@@ -108,6 +108,8 @@ type folder struct {
 	holds   map[node.Name]*holder
 	holders []*holder
 	tracing int
+	// followed are the files that guests watch, as far as its server has been told.
+	followed map[node.Name]bool
 	// writers are the kernels that may have changes to flush, each with the serial of its enrolment.
 	writers map[node.ID]uint64
 	// written are the files whose bytes have been flushed since the folder was last idle.
@@ -171,7 +173,8 @@ func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 	f := &folder{
 		name: name, number: g.lastNumber, journal: journal{name: n.Random()},
 		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
-		held: map[node.Name]int{}, holds: map[node.Name]*holder{}, terms: map[uint32]foldermsg.Terms{}, offers: map[machine.Peer]*offer{},
+		followed: map[node.Name]bool{},
+		held:     map[node.Name]int{}, holds: map[node.Name]*holder{}, terms: map[uint32]foldermsg.Terms{}, offers: map[machine.Peer]*offer{},
 	}
 	top := &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR | 0o700, Links: 2}
 	if f.top = g.recognise(f, top); f.top == (node.Name{}) {

@@ -3,10 +3,10 @@ package fs
 import (
 	"cmp"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
@@ -16,7 +16,7 @@ import (
 // server holds a descriptor of each file and directory that stays open. If the host takes the name that the chip knows, that tells
 // where it has gone, and serves for reads and writes if it has gone altogether.
 //
-// An open waits for that (folder_open.go), and a close is told at once. Of a working directory, a running program or a mount, a
+// An open or a chdir waits for that (folder_open.go), and a close is told at once. Of a running program or a mount, a
 // kernel tells only when it has had that for a moment, or before output, by which the host could learn of it.
 
 func init() { codec.Register(tellHeld{}, (*heldTimer)(nil), (*tracer)(nil), (*holder)(nil)) }
@@ -332,27 +332,22 @@ func (r *tracer) giveUp(n *node.Node, g *gateway, file *hostFile) {
 func (r *tracer) step(t *node.Task, g *gateway) error {
 	n, f := t.Node, r.folder
 	if r.question == nil {
-		m := foldermsg.Locate{File: handleFor(r.file)}
-		if file := g.files.Look(r.file); file != nil && !file.removed && !file.released {
-			m.ID, m.IsDir = file.seen.ID, file.directory != nil
-			g.eachAbove(r.file, func(_ node.Name, lost *hostFile) {
-				if was, err := g.pathTo(f, lost.sharing.lastName); err == nil {
-					m.Near = path.Dir(was)
-				}
-			})
-		}
 		r.question = g.ask(n, f, r.file, func(number uint64) any {
-			m.Question = number
-			return m
+			return foldermsg.Locate{Question: number, File: handleFor(r.file)}
 		})
 	}
 	if err := r.question.wait(t); err != nil {
+		if err == abi.ESTALE && g.isDirectory(r.file) && f.held[r.file] > 0 && f.journal.term > 1 {
+			d := g.files.Get(r.file).directory
+			d.untraceable = !d.seenRemoved
+		}
 		return err
 	}
 	found := r.question.answer.(foldermsg.Located)
 	if found.Path == "" {
 		if g.isDirectory(r.file) {
-			g.files.Get(r.file).directory.departed = found.Stat.Links > 0
+			d := g.files.Get(r.file).directory
+			d.departed, d.seenRemoved, d.untraceable = found.Stat.Links > 0, found.Stat.Links == 0, false
 			postRecalls(n, r.file)
 		}
 		return nil

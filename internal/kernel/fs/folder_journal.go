@@ -198,6 +198,7 @@ func (g *gateway) nextChange(f *folder) foldermsg.Change {
 		}
 	}
 	m := j.withPresentIDs(c.message)
+	m.Dispensable = c.dispensable
 	if file := g.files.Look(c.files[0]); file != nil && file.overtaken && j.sent <= j.answered {
 		m.Rivalled = true
 	}

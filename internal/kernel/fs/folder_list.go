@@ -41,6 +41,8 @@ type hostDirectory struct {
 	lostAt, tracedAt uint64
 	// departed says that a tracer has found it outside a folder, since the host last took its name.
 	departed bool
+	// seenRemoved says that one has found it removed, and untraceable that a later server had no descriptor of it before that.
+	seenRemoved, untraceable bool
 }
 
 // A pendingName has a change with no Result.
@@ -159,7 +161,7 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 		if g.traceIfLost(n, f, dir.Inode); f.tracing > 0 {
 			return g.changed.Wait(t)
 		}
-		return abi.ENOENT
+		return g.lostError(dir.Inode)
 	}
 	f.users.Add(t.From)
 	d := file.directory

@@ -1,11 +1,20 @@
 package fs
 
 import (
+	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 )
 
-// The host may move a directory before the gateway has heard that a guest is in it, and to a place that no job has listed.
-// Nothing tells that from a removal. So a directory that has left its folder is traced when a guest next turns out to use it.
+// The host may move a directory to a place that no job has listed. Only a descriptor tells that from a removal, and the gateway may
+// not have heard yet that a guest is in it. So a directory that has left its folder is traced when a guest next turns out to use it.
+
+// lostError is what the names of such a directory give. If it left while no server held it, nobody knows whether it has any.
+func (g *gateway) lostError(dir node.Name) error {
+	if file := g.files.Look(dir); file != nil && !file.removed && file.directory != nil && file.directory.untraceable {
+		return abi.ESTALE
+	}
+	return abi.ENOENT
+}
 
 // traceIfLost starts a tracer for a file that the host has taken away, alone or with a directory above it. For a directory it does
 // nothing if one has looked since.

@@ -305,6 +305,7 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 		Date: n.Date(), Shift: f.absence.shift, KeepShift: same > 0 && f.keepsShift(),
 	})
 	f.tellLimits(n, nil)
+	f.followAgain(n)
 	g.checkViews(f)
 	g.pump(n)
 }

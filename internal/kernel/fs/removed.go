@@ -39,11 +39,14 @@ func (p *Path) Enter(t *node.Task) (Entered, error) {
 			return Entered{}, err
 		}
 		entered := Entered{Dir: dir}
-		if p.mounts != nil {
+		switch err = p.holdOnHost(t, dir); {
+		case err != nil:
+		case p.mounts != nil:
 			entered, err = p.progress().holding.enter(t, &p.mounts.found)
-		} else {
+		default:
 			entered.Hold, err = p.progress().holding.Directory(t, dir)
 		}
+		p.endHoldOnHost(t.Node, dir, err)
 		if !p.stale(err) {
 			return entered, p.tooLate(err)
 		}

@@ -14,7 +14,7 @@ import (
 //
 // Invariant: a watch is on every kernel before the call that adds it returns. So a change that is made after that is told.
 
-func init() { codec.Register(setInterest{}, (*tellWatcher)(nil)) }
+func init() { codec.Register((*setInterest)(nil), (*tellWatcher)(nil)) }
 
 // Beside inotify's events, these two can be wanted.
 const (
@@ -103,9 +103,14 @@ type setInterest struct {
 	Watcher node.Name
 	Files   []Ref
 	Mask    uint32
+
+	servers node.Round
 }
 
-func (r setInterest) Serve(t *node.Task) (any, error) {
+func (r *setInterest) Serve(t *node.Task) (any, error) {
+	if r.servers.Len() > 0 {
+		return nil, r.servers.Wait()
+	}
 	w := watchPart.Of(t.Node)
 	for _, file := range r.Files {
 		file = file.key()
@@ -122,7 +127,8 @@ func (r setInterest) Serve(t *node.Task) (any, error) {
 		}
 	}
 	w.publish(t.Node)
-	return nil, nil
+	followWatched(t, &r.servers, r.Files)
+	return nil, r.servers.Wait()
 }
 
 // watchCost is about how many bytes a watch takes at its watcher's home, and at most on each other kernel.
@@ -142,14 +148,14 @@ func announce(t *node.Task, round *node.Round, watcher node.Name, file Ref, mask
 		if failpoint.On(failpoint.AnnounceWatchLocally) && id != t.Node.ID {
 			continue
 		}
-		round.Ask(t, id, setInterest{watcher, []Ref{file}, mask})
+		round.Ask(t, id, &setInterest{Watcher: watcher, Files: []Ref{file}, Mask: mask})
 	}
 }
 
 // withdraw does not wait, since a watcher drops the events that it no longer wants.
 func withdraw(n *node.Node, watcher node.Name, files ...Ref) {
 	for _, id := range n.Everyone() {
-		n.Post(id, setInterest{Watcher: watcher, Files: files})
+		n.Post(id, &setInterest{Watcher: watcher, Files: files})
 	}
 }
 

@@ -26,7 +26,9 @@ func (a *attempt) changeAttributes() error {
 	if err == unix.ESTALE && a.top.id != a.folder.Top { // in a copy of the folder, the path is all that there is to go by
 		f, at, err = a.findByPath(a.File.Path)
 	}
-	if err == unix.ESTALE { // the host has removed or replaced the file since
+	if err == unix.ESTALE && a.hasWaited() && !a.Dispensable && a.replay == nil {
+		return errLeft
+	} else if err == unix.ESTALE { // the host has removed or replaced the file since
 		return nil
 	} else if err != nil {
 		return err
@@ -87,6 +89,11 @@ func (a *attempt) changeAttributes() error {
 		a.noteOwn(at, now, false)
 	}
 	return nil
+}
+
+// hasWaited reports whether a SetAttributes is of a file that an earlier server may have held, or was made before this one came.
+func (a *attempt) hasWaited() bool {
+	return a.ledger.term > 1 && (a.File.Held || a.Ctime != 0 && a.Ctime < a.servingSince)
 }
 
 // hasOtherXattrs reports whether a file's are not those of the change.

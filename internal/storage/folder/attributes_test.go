@@ -42,13 +42,14 @@ func TestAReplayKeepsTheHostsLaterMode(t *testing.T) {
 	expect(t, "the file is named", strings.Contains(g.notes, "/a keeps its mode"), true)
 }
 
-func TestAttributesFollowAMoveThatNoServerSawButALaterCutDoesNot(t *testing.T) {
-	g := serving(t, "echo old >a")
+func TestAttributesForAFileThatMovedWithNoServerAreNamed(t *testing.T) {
+	g := serving(t, "echo old >a; chmod 600 a")
 	a := g.target("a")
 	g.host("mv a a~; echo new >a; chmod 644 a")
-	chmod := &foldermsg.Change{Op: foldermsg.SetAttributes, File: a, Sets: foldermsg.SetsMode, Mode: 0o700}
-	g.serve().succeed(chmod)
-	expect(t, "the modes", g.host("stat -c %a a a~"), "644\n700\n")
+	chmod := &foldermsg.Change{Op: foldermsg.SetAttributes, File: a, Sets: foldermsg.SetsMode, Mode: 0o700, Ctime: 1}
+	problem := g.serve().change(chmod).Problem
+	expect(t, "the file is named", strings.Contains(problem, "/a could not be set"), true)
+	expect(t, "the modes", g.host("stat -c %a a a~"), "644\n600\n")
 	expect(t, "the cut is a conflict", g.change(&foldermsg.Change{Op: foldermsg.Truncate, File: following(chmod)}).Problem != "", true)
 	expect(t, "the editor's backup", g.host("cat a~"), "old\n")
 }

@@ -11,10 +11,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
 )
+
+// errLeft refuses a change of a file that only a search could find.
+var errLeft = errors.New("the host moved or removed the job's file while no server had it open")
 
 // changeBytes makes a Write, Append, Truncate or Punch.
 func (a *attempt) changeBytes() error {
@@ -38,13 +40,13 @@ func (a *attempt) changeBytes() error {
 		// The host has moved or removed a file that the job has open.
 		p = place{}
 		f, err = a.systems.duplicate(fd)
-	case a.File.Path == "":
-		a.result.Problem = fmt.Sprintf("the job wrote to a file in %s that the host had removed or moved away, so those bytes are in no file", a.hostPath("."))
-		a.result.Refusal = abi.EIO
+	case a.File.Path == "" && a.Dispensable:
 		return nil
+	case a.File.Path == "":
+		err = errLeft
 	case err != nil:
-	case a.Op == foldermsg.Append && a.File.Held && !a.isExpected(a.File, p.found) && !a.inDoubt() && a.replay == nil && a.top.id == a.folder.Top:
-		err = errors.New("the file that the job has open lost that name while the folder had no server")
+	case a.File.Held && !a.isExpected(a.File, p.found) && !a.blind && a.replay == nil && a.top.id == a.folder.Top:
+		err = errLeft
 	case p.found.exists():
 		err = a.guard.checkChange(p.dir, p.name, p.found)
 		if err == nil {

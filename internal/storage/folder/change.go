@@ -132,11 +132,6 @@ func (a *attempt) make() error {
 		}
 		return d.Cause
 	}
-	if a.replay == nil && (a.Op == foldermsg.Append || a.Op >= foldermsg.Write && a.File.Held) { // any other change of another file is a conflict
-		a.regain(a.File)
-	} else if a.replay == nil && a.Op == foldermsg.SetAttributes && a.Sets != 0 && a.regain(a.File) {
-		defer a.handles.drop(a.File.Handle) // a later write by the old name must not follow it
-	}
 	if err := a.guardMode(); err != nil {
 		return err
 	}

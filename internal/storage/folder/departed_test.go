@@ -2,6 +2,7 @@ package folder
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -53,12 +54,34 @@ func TestAFileThatAnOpenMakesIsHeldFromTheStart(t *testing.T) {
 	expect(t, "its path", g.locate(foldermsg.Locate{File: first.File.Handle}).Path, "d/a")
 }
 
-func TestAFileThatNoServerHeldIsSearchedFor(t *testing.T) {
-	g := serving(t, "mkdir -p d/e; echo 1 >a; echo 2 >b")
-	moved, removed := g.target("a"), g.target("b")
-	g.host("mv a d/e/c; rm b")
-	expect(t, "the path", g.locate(foldermsg.Locate{File: moved.Handle, ID: moved.Seen.ID}).Path, "d/e/c")
-	expect(t, "the error", g.locate(foldermsg.Locate{File: removed.Handle, ID: removed.Seen.ID}).Errno, abi.ESTALE)
+func TestOnlyWhatIsHeldOrWatchedIsLocated(t *testing.T) {
+	g := serving(t, "mkdir -p d/e; echo 1 >a; echo 2 >b; echo 3 >c")
+	watched, removed, other := g.target("a"), g.target("b"), g.target("c")
+	ask[foldermsg.Held](g, foldermsg.Hold{Question: 1, Watched: []foldermsg.Target{watched, removed}})
+	g.host("mv a c d/e; rm b")
+	expect(t, "the path", g.locate(foldermsg.Locate{File: watched.Handle}).Path, "d/e/a")
+	found := g.locate(foldermsg.Locate{File: removed.Handle})
+	expect(t, "the removed file has no link", found.Errno == 0 && found.Path == "" && found.Stat.Links == 0, true)
+	expect(t, "the other's error", g.locate(foldermsg.Locate{File: other.Handle}).Errno, abi.ESTALE)
+	ask[foldermsg.Held](g, foldermsg.Hold{Question: 1, Unwatched: []foldermsg.Handle{watched.Handle}})
+	expect(t, "the error once it is unwatched", g.locate(foldermsg.Locate{File: watched.Handle}).Errno, abi.ESTALE)
+}
+
+func TestBytesForAFileThatNoServerHoldsAreKeptAndNamed(t *testing.T) {
+	for name, path := range map[string]string{"by its old name": "a", "with no name": ""} {
+		for _, op := range []foldermsg.Op{foldermsg.Write, foldermsg.Append} {
+			t.Run(name, func(t *testing.T) {
+				g := serving(t, ": >a")
+				a := g.target("a")
+				g.host("mv a moved; echo host >a")
+				a.Path, a.Held = path, true
+				result := g.serve().change(writing(op, a, 0, "job\n"))
+				expect(t, "the host's files", g.host("grep -r ."), "a:host\n")
+				kept := strings.TrimSpace(g.host("grep -rlx job " + g.share.server.refuge))
+				expect(t, "the bytes' file is named, and fsync fails", strings.Contains(result.Problem, kept) && result.Refusal != 0, true)
+			})
+		}
+	}
 }
 
 // It is not parallel, since it leaves other tests no room.

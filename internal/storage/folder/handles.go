@@ -25,8 +25,8 @@ type handles struct {
 	open map[foldermsg.Handle]*heldFile
 	// mapped counts those of open that guests have mapped.
 	mapped map[foldermsg.FileID]int
-	// sought are those that regain has searched for in vain.
-	sought map[foldermsg.Handle]bool
+	// watched are as in foldermsg.Hold.
+	watched map[foldermsg.Handle]int
 	// These are as in departed.go.
 	reported generations[foldermsg.FileID]
 	agedAt   time.Time
@@ -72,7 +72,9 @@ func (h *handles) close() {
 	h.generations.close()
 	h.reported.close()
 	h.footholds.close()
-	h.sought = nil
+	for handle := range h.watched {
+		h.unwatch(handle)
+	}
 }
 
 // generations has two of descriptors, and closes the older one when the newer is full.

@@ -41,5 +41,5 @@ func TestANewJobFindsTheRoomOfARemovedFileFree(t *testing.T) {
 	ask[foldermsg.Held](g, foldermsg.Hold{Question: 1, Closed: []foldermsg.Handle{create.File.Handle}})
 	g.host("rm a")
 	ask[foldermsg.Checked](g, foldermsg.Check{Question: 1, Starts: true})
-	expect(t, "the search for it", g.locate(foldermsg.Locate{File: create.File.Handle}).Errno, errnoOf(unix.ESTALE))
+	expect(t, "the error of a Locate", g.locate(foldermsg.Locate{File: create.File.Handle}).Errno, errnoOf(unix.ESTALE))
 }

@@ -27,6 +27,7 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		}
 		s.handles.release(handle)
 	}
+	s.follow(m)
 	answer := foldermsg.Held{Question: m.Question}
 	var looks []look
 	for _, target := range m.Open {
@@ -52,6 +53,35 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 	}
 	s.sendLater(answer)
 	return nil
+}
+
+// follow keeps descriptors of the files that guests watch. With none, a watch ends if its file moves to where no job has looked.
+func (s *server) follow(m foldermsg.Hold) {
+	h := &s.handles
+	for _, handle := range m.Unwatched {
+		h.unwatch(handle)
+	}
+	for _, target := range m.Watched {
+		h.unwatch(target.Handle)
+		f, _, err := s.findOpened(target)
+		if err != nil || !s.systems.of(f.status).local || heldFiles.Load() >= int64(descriptorLimit()/4) { // on NFS, a removed file that is open keeps its directory
+			f.close()
+			continue
+		}
+		if h.watched == nil {
+			h.watched = map[foldermsg.Handle]int{}
+		}
+		h.watched[target.Handle] = f.fd
+		heldFiles.Add(1)
+	}
+}
+
+func (h *handles) unwatch(handle foldermsg.Handle) {
+	if fd, watched := h.watched[handle]; watched {
+		unix.Close(fd)
+		delete(h.watched, handle)
+		heldFiles.Add(-1)
+	}
 }
 
 // heldFiles counts those of all servers of this process.
@@ -124,14 +154,13 @@ func (s *server) probe(ctx context.Context, m foldermsg.Probe) error {
 func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
 	answer := foldermsg.Located{Question: m.Question}
 	f, _, err := s.find(foldermsg.Target{Handle: m.File})
+	if fd, watched := s.handles.watched[m.File]; watched && err != nil {
+		f, err = s.systems.duplicate(fd)
+	}
 	if err == nil {
 		answer.Path, _ = s.presentPath(f)
 		answer.Stat, err = s.describe(f.fd, "", f.status)
 		f.close()
-	} else if m.ID != (foldermsg.FileID{}) {
-		if answer.Path = s.search(m); answer.Path != "" {
-			err = nil
-		}
 	}
 	answer.Errno = errnoOf(err)
 	return s.send(ctx, answer)

@@ -98,7 +98,6 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 	if !needsFlocked && !needsRanged {
 		return event{}, nil
 	}
-	s.regain(m.File)
 	f, name, err := s.find(m.File)
 	if err != nil {
 		return name, err

@@ -92,6 +92,7 @@ type session struct {
 	kept          keptAnswers
 	offered       time.Time // when Serve was sent
 	serving, idle bool
+	servingSince  int64            // by the chip's clock
 	stoodBy       <-chan time.Time // or nil
 	outlived      bool             // as Idle.InUse
 	dateQuestions []dateQuestion
@@ -420,11 +421,6 @@ func (s *server) serve(ctx context.Context, request any) error {
 	case foldermsg.List:
 		return s.list(ctx, m)
 	case []foldermsg.Fetch:
-		for _, one := range m {
-			if one.File.Held {
-				s.regain(one.File)
-			}
-		}
 		return s.fetch(ctx, m)
 	case foldermsg.ProbeMode:
 		return s.probeMode(ctx, m)
@@ -474,7 +470,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 		s.ledger = newLedger(m.Journal)
 		s.ledger.BlindThrough = m.Sent
 	}
-	s.serving, s.sentBefore, s.ledger.term = true, m.Sent, m.Term
+	s.serving, s.servingSince, s.sentBefore, s.ledger.term = true, m.Date, m.Sent, m.Term
 	s.applied, s.syncStarted, s.synced, s.syncHeard = m.Synced, m.Synced, m.Synced, m.Synced
 	s.clock.shift = m.Shift
 	if err := s.setClock(ctx, m.Date, s.offered, m.KeepShift); err != nil {

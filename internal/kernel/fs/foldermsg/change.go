@@ -22,7 +22,7 @@ type State struct {
 // A Target is a name, and what the chip takes to be there.
 type Target struct {
 	// Path is empty for an open file that has lost the names that the chip knew. If the server has no descriptor of
-	// it, a change is dropped with a Problem.
+	// it, a change cannot be made.
 	Path string
 	// Dir is the directory that has the name. It is zero if it need not be checked.
 	Dir FileID
@@ -41,7 +41,7 @@ type Target struct {
 	Overtaken bool
 	// Content, if it is not zero, names the bytes of the version that was seen.
 	Content image.Hash
-	// Held says that guests have had the file open ever since a server held it. So no other at its Path will do for an Append.
+	// Held says that guests have had the file open ever since a server held it. So no other at its Path will do for a change of its bytes.
 	Held bool
 }
 
@@ -123,6 +123,8 @@ type Change struct {
 	Stake   Stake
 	// Afresh says that it is to be tried on the host, though that has refused another job's changes of File.
 	Afresh bool
+	// Dispensable says that a guest had removed File. If the server has no descriptor of it, the Result names no file.
+	Dispensable bool
 	// MadeAt, in a change that is sent again, is when an earlier server said that it had met nothing of the host's. Otherwise it is 0.
 	MadeAt int64
 	// LeftCtime goes with MadeAt. It is the Ctime in which the latest such server left File, by the host's own clock, or 0.

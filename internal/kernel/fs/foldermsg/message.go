@@ -229,6 +229,9 @@ type Hold struct {
 	Closed   []Handle
 	// Mapped are those of Open that guests have mapped. Their Entries have Content, unless that is large.
 	Mapped []Handle
+	// Watched have guests' watches until they are Unwatched. Their descriptors serve only for Locate, and only while there is room.
+	Watched   []Target
+	Unwatched []Handle
 	// Relocked ends the locks that were Kept, and that no Lock has named since.
 	Relocked bool
 }
@@ -245,18 +248,13 @@ type Unheld struct {
 	Errno abi.Errno
 }
 
-// Locate asks what has become of a file that is held.
+// Locate asks what has become of a file that is held or Watched. Nothing is searched for.
 type Locate struct {
 	Question uint64
 	File     Handle
-	// A server that has no descriptor searches the folder for ID, unless that is zero.
-	ID    FileID
-	IsDir bool
-	// Near is the directory that had it, or "". In a Sparse folder no other is searched for a regular file.
-	Near string
 }
 
-// Located answers Locate. Errno is ESTALE if the server has no descriptor of the file, and has not found it.
+// Located answers Locate. Errno is ESTALE if the server has no descriptor of the file.
 type Located struct {
 	Question uint64
 	Errno    abi.Errno
