@@ -164,7 +164,7 @@ func (h *handover) offerOnce(ctx context.Context) (reply folderReply, _ error) {
 	if request := bufio.NewWriter(conn); err == nil { // gob writes each type by itself
 		err = cmp.Or(gob.NewEncoder(request).Encode(folderRequest{folder.OwnAccount(), h.offer}), request.Flush())
 	}
-	if err == nil {
+	if err == nil || errors.Is(err, unix.EPIPE) { // a server that has no room answers unasked
 		err = h.replies.Decode(&reply)
 	}
 	if err != nil {

@@ -166,8 +166,16 @@ func (s *folderService) accept(listener *net.UnixListener) {
 			conn.Close() // so the client starts another server
 			continue
 		}
+		leave, err := folder.AdmitClient()
+		if err != nil {
+			_ = gob.NewEncoder(conn).Encode(folderReply{Failure: err.Error()}) // or else the client has gone
+			conn.Close()
+			s.leave()
+			continue
+		}
 		go func() {
 			defer s.leave()
+			defer leave()
 			serveFolderClient(s.pool, s.limits, conn)
 		}()
 	}

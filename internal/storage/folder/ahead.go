@@ -116,7 +116,9 @@ func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, 
 		}
 	}
 	var readings []*reading
-	for some := range slices.Chunk(all, descriptorShare()) {
+	size, end := takeBatch(len(all))
+	defer end()
+	for some := range slices.Chunk(all, size) {
 		var open []*reading
 		var dir file
 		var err error

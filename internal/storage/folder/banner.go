@@ -20,8 +20,9 @@ import (
 //
 // Invariant: the banner outlasts the locks, also when the server is killed. Linux then closes its files one by one, and may take long
 // between two. But a file that is on its way through a socket comes after all that had a descriptor, so the record lock is on one of those.
+// If it cannot be sent, as when the user has too many files in sockets, the banner is still up while the server lives.
 type banner struct {
-	// carrier is the socket. termFile has no lock, and is for reading the term once the ledger is closed.
+	// carrier is the socket, or nil. termFile has the lock, and is for reading the term once the ledger is closed.
 	carrier, termFile *os.File
 }
 
@@ -30,23 +31,15 @@ func newBanner(path string, pid int) (*banner, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer locked.Close()
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
+	if err := unix.FcntlFlock(locked.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: int64(pid), Len: 1}); err != nil {
+		locked.Close()
 		return nil, err
 	}
-	defer unix.Close(pair[0])
-	b := &banner{carrier: os.NewFile(uintptr(pair[1]), "banner")}
-	b.termFile, err = os.Open(path)
-	if err == nil {
-		err = unix.FcntlFlock(locked.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: int64(pid), Len: 1})
-	}
-	if err == nil {
-		err = unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(int(locked.Fd())), nil, unix.MSG_DONTWAIT)
-	}
-	if err != nil {
-		b.close()
-		return nil, err
+	b := &banner{termFile: locked}
+	if pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0); err == nil {
+		_ = unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(int(locked.Fd())), nil, unix.MSG_DONTWAIT)
+		unix.Close(pair[0])
+		b.carrier = os.NewFile(uintptr(pair[1]), "banner")
 	}
 	return b, nil
 }

@@ -92,9 +92,9 @@ func TestAllServersOfAProcessShareItsDescriptors(t *testing.T) {
 	var first, second handles
 	defer first.close()
 	defer second.close()
-	others := int64(descriptorLimit()/2) - heldFiles.Load() - 2*int64(descriptorShare())
-	heldFiles.Add(others)
-	defer heldFiles.Add(-others)
+	others := int64(descriptorLimit()/2) - descriptorsTaken.Load() - 2*int64(descriptorShare())
+	descriptorsTaken.Add(others)
+	defer descriptorsTaken.Add(-others)
 	next := foldermsg.Handle(descriptorShare())
 	for handle := range next + 1 {
 		expect(t, "an open that fits", first.hold(handle, f, false), nil)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -20,6 +21,17 @@ func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
 	if err := s.fetchNeighbours(ctx, questions); err != nil { // first, since no answer may be older than a listing that comes before it
 		return err
 	}
+	size, end := takeBatch(len(questions))
+	defer end()
+	for some := range slices.Chunk(questions, size) {
+		if err := s.fetchBatch(ctx, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) fetchBatch(ctx context.Context, questions []foldermsg.Fetch) error {
 	var readings []*reading
 	var asked []foldermsg.Fetch
 	for _, q := range questions {
@@ -27,7 +39,7 @@ func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
 		switch {
 		case r.err == nil && s.awaitsProgram(q, s.chipID(r.status)):
 			r.close()
-		case r.err == nil && !r.reused && (r.size() > largeFile || s.folder.Sparse):
+		case r.err == nil && !r.reused && (r.size() > largeFile || s.folder.Sparse) && forBatches.take(readingCost):
 			s.beginLargeFetch(ctx, largeFetch{question: q, reading: r})
 		default:
 			r.secured = r.reused && s.takeProgram(s.chipID(r.status), s.versionOf(r.status)) != nil
@@ -89,6 +101,13 @@ type largeFetch struct {
 	*reading
 }
 
+// close gives back the room that was taken for it.
+func (l largeFetch) close() {
+	l.reading.close()
+	giveBack(readingCost)
+}
+
+// beginLargeFetch follows the taking of readingCost.
 func (s *server) beginLargeFetch(ctx context.Context, l largeFetch) {
 	contents, on, copied := s.config.Contents, s.systems.of(l.status), s.copied
 	s.largeFetches++

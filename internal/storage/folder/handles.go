@@ -1,22 +1,10 @@
 package folder
 
 import (
-	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/fs/foldermsg"
 )
-
-var descriptorLimit = sync.OnceValue(func() int {
-	var limit unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // it cannot fail
-	return int(min(limit.Cur, 1<<30))
-})
-
-// descriptorShare is how many descriptors a server may keep for one purpose, other than the files that guests have open.
-func descriptorShare() int { return max(4, min(descriptorLimit()/32, 1024)) }
 
 // handles keeps descriptors of the files that were lately written, so that later writes follow a file that the host moves.
 // They age by number, and by time as reported does. Those that guests have open are kept apart, and do not age.
@@ -94,15 +82,14 @@ func (g *generations[Key]) keep(key Key, f file) {
 	if g.newer == nil || len(g.newer) >= descriptorShare()/4 {
 		g.age()
 	}
-	fd, err := duplicate(f.fd)
-	if err == nil {
+	if fd, kept := forCaches.duplicate(f.fd); kept {
 		g.newer[key] = fd
 	}
 }
 
 func (g *generations[Key]) drop(key Key) {
 	if fd, held := g.get(key); held {
-		unix.Close(fd)
+		closeTaken(fd)
 		delete(g.newer, key)
 		delete(g.older, key)
 	}
@@ -110,7 +97,7 @@ func (g *generations[Key]) drop(key Key) {
 
 func (g *generations[Key]) age() {
 	for _, fd := range g.older {
-		unix.Close(fd)
+		closeTaken(fd)
 	}
 	g.older, g.newer = g.newer, map[Key]int{}
 }

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -64,36 +63,40 @@ func (s *server) follow(m foldermsg.Hold) {
 	for _, target := range m.Watched {
 		h.unwatch(target.Handle)
 		f, _, err := s.findOpened(target)
-		if err != nil || !s.systems.of(f.status).local || heldFiles.Load() >= int64(descriptorLimit()/4) { // on NFS, a removed file that is open keeps its directory
-			f.close()
-			continue
+		if err == nil && s.systems.of(f.status).local { // on NFS, a removed file that is open keeps its directory
+			h.watch(target.Handle, f)
 		}
-		if h.watched == nil {
-			h.watched = map[foldermsg.Handle]int{}
-		}
-		h.watched[target.Handle] = f.fd
-		heldFiles.Add(1)
+		f.close()
+	}
+}
+
+func (h *handles) watch(handle foldermsg.Handle, f file) {
+	if h.watched == nil {
+		h.watched = map[foldermsg.Handle]int{}
+	}
+	if fd, kept := forWatches.duplicate(f.fd); kept {
+		h.watched[handle] = fd
 	}
 }
 
 func (h *handles) unwatch(handle foldermsg.Handle) {
 	if fd, watched := h.watched[handle]; watched {
-		unix.Close(fd)
+		closeTaken(fd)
 		delete(h.watched, handle)
-		heldFiles.Add(-1)
 	}
 }
 
-// heldFiles counts those of all servers of this process.
-var heldFiles atomic.Int64
-
-// checkRoom fails as Linux does when its table of open files is full. Some room is kept for folders that have few.
-func (h *handles) checkRoom() error {
-	most := descriptorLimit() / 2
+// roomForOpens is the use of the next file that is held.
+func (h *handles) roomForOpens() use {
 	if len(h.open) < descriptorShare() {
-		most += descriptorLimit() / 8
+		return forFewOpens
 	}
-	if heldFiles.Load() >= int64(most) {
+	return forOpens
+}
+
+// checkRoom fails as Linux does when its table of open files is full.
+func (h *handles) checkRoom() error {
+	if descriptorsTaken.Load() >= h.roomForOpens().ceiling() {
 		return unix.ENFILE
 	}
 	return nil
@@ -101,17 +104,13 @@ func (h *handles) checkRoom() error {
 
 func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 	h.release(handle)
-	if err := h.checkRoom(); err != nil {
-		return err
-	}
 	if h.open == nil {
 		h.open, h.mapped = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}
 	}
-	fd, err := duplicate(f.fd)
-	if err != nil {
-		return err
+	fd, kept := h.roomForOpens().duplicate(f.fd)
+	if !kept {
+		return unix.ENFILE
 	}
-	heldFiles.Add(1)
 	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped}
 	if mapped {
 		h.mapped[f.id]++
@@ -124,9 +123,8 @@ func (h *handles) release(handle foldermsg.Handle) {
 	if f == nil {
 		return
 	}
-	unix.Close(f.fd)
+	closeTaken(f.fd)
 	delete(h.open, handle)
-	heldFiles.Add(-1)
 	if !f.mapped {
 		return
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestOnlyTheLastFoldersLinger(t *testing.T) {
-	g, ended := newGateway(t, "true"), make(chan foldermsg.Folder, 2*mostLingering)
+	g, ended := newGateway(t, "true"), make(chan foldermsg.Folder, 2*mostLingering())
 	pool := NewPool(Config{
 		Contents: testContents{}, Own: markedFolders{}, Now: time.Now, Linger: time.Hour,
 		Ended: func(f foldermsg.Folder, _ error) { ended <- f },
@@ -25,7 +25,7 @@ func TestOnlyTheLastFoldersLinger(t *testing.T) {
 	})
 	defer pool.Close()
 	var folders []foldermsg.Folder
-	for range mostLingering + 1 {
+	for range mostLingering() + 1 {
 		top, err := os.Open(t.TempDir())
 		g.check(err)
 		share, err := pool.Share(t.Context(), top, Offer{}, func(Report) {})

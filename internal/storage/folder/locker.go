@@ -3,7 +3,7 @@ package folder
 import (
 	"bytes"
 	"context"
-	"encoding/json"
+	"encoding/gob"
 	"maps"
 	"os"
 	"slices"
@@ -18,13 +18,15 @@ import (
 // A Locker keeps the locks of a process's servers when that dies, for the next. A lock belongs to an open file, and one that is on
 // its way through a socket stays open. So it is a pair of sockets that another process holds, and that nobody reads.
 //
-// Invariant: each file that has a lock is in some message there. The new messages are sent before the old ones are taken out.
+// Invariant: each file that has a lock is in some message there. Each lock belongs to one of a few groups, and a group's new
+// messages are sent just before its old ones are taken out. So the sockets need room for only one group twice.
 // If a message cannot be sent, its locks only end with this process, which the chip then reports.
 type Locker struct {
 	in, out int
 
-	mu     sync.Mutex
-	queued int
+	mu sync.Mutex
+	// queued has the group of each message, in their order.
+	queued []int
 	locks  map[foldermsg.Folder][]keptLock
 	// unclaimed has the folders whose locks are an earlier process's, and that no server has had since.
 	unclaimed map[foldermsg.Folder]bool
@@ -47,6 +49,7 @@ type keptLock struct {
 const (
 	// locksInMessage is within Linux's bound of 253 descriptors.
 	locksInMessage = 100
+	lockGroups     = 16
 	// claimWithin is how long an earlier process's locks wait for a server of their folder, and then for its term.
 	claimWithin = 30 * time.Second
 )
@@ -67,28 +70,30 @@ func OpenLocker(in, out int) *Locker {
 		return nil
 	}
 	text, control := make([]byte, 1<<20), make([]byte, unix.CmsgSpace(2*4*locksInMessage))
-	for ; ; k.queued++ {
+	_ = unix.SetsockoptInt(in, unix.SOL_SOCKET, unix.SO_SNDBUF, 8<<20) // Linux gives as much of that as it may
+	for {
 		size, controlSize, _, _, err := unix.Recvmsg(out, text, control, unix.MSG_PEEK|unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC)
 		if err != nil {
 			break
 		}
-		k.takeIn(text[:size], control[:controlSize])
+		k.queued = append(k.queued, k.takeIn(text[:size], control[:controlSize]))
 	}
 	k.publish()
 	time.AfterFunc(claimWithin, k.dropUnclaimed)
 	return k
 }
 
-// takeIn lets a later message's lock replace an earlier one's.
-func (k *Locker) takeIn(text, control []byte) {
+// takeIn lets a later message's lock replace an earlier one's. It returns the message's group.
+func (k *Locker) takeIn(text, control []byte) (group int) {
 	var fds []int
 	if messages, _ := unix.ParseSocketControlMessage(control); len(messages) == 1 {
 		fds, _ = unix.ParseUnixRights(&messages[0])
 	}
 	var locks []keptLock
-	_ = json.Unmarshal(text, &locks) // or else there are none
+	_ = gob.NewDecoder(bytes.NewReader(text)).Decode(&locks) // or else there are none
 	for _, l := range locks {
-		count := len(slices.DeleteFunc([]bool{l.Flocked, l.Ranged, l.Removed}, func(has bool) bool { return !has }))
+		group = l.group()
+		count := countOf(l.Flocked, l.Ranged, l.Removed)
 		if count > len(fds) {
 			break
 		}
@@ -103,7 +108,10 @@ func (k *Locker) takeIn(text, control []byte) {
 		k.unclaimed[l.Folder] = true
 	}
 	closeAll(fds)
+	return group
 }
+
+func (l keptLock) group() int { return int(uint64(l.Handle) * 0x9e3779b97f4a7c15 >> 32 % lockGroups) }
 
 func closeAll(fds []int) {
 	for _, fd := range fds {
@@ -115,49 +123,70 @@ func (k *Locker) dropUnclaimed() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for folder := range k.unclaimed {
-		k.replace(folder, nil)
+		k.replace(folder, func() []keptLock { return nil })
 	}
 }
 
-// replace takes over the descriptors.
-func (k *Locker) replace(folder foldermsg.Folder, locks []keptLock) {
+// replace takes over the descriptors that the function returns. It closes the old ones first, whose files stay open in their messages.
+func (k *Locker) replace(folder foldermsg.Folder, locks func() []keptLock) {
 	old := k.locks[folder]
-	if k.locks[folder] = locks; len(locks) == 0 {
-		delete(k.locks, folder)
-	}
-	if len(old)+len(locks) > 0 {
-		k.publish()
-	}
 	for _, l := range old {
 		closeAll(l.fds)
+	}
+	now := locks()
+	if k.locks[folder] = now; len(now) == 0 {
+		delete(k.locks, folder)
+	}
+	if len(old)+len(now) > 0 {
+		k.publish()
 	}
 }
 
 func (k *Locker) publish() {
+	var due [lockGroups][]keptLock
+	for _, locks := range k.locks {
+		for _, l := range locks {
+			due[l.group()] = append(due[l.group()], l)
+		}
+	}
 	old := k.queued
-	for some := range slices.Chunk(slices.Concat(slices.Collect(maps.Values(k.locks))...), locksInMessage) {
+	k.queued = nil
+	for _, group := range old {
+		k.send(due[group])
+		due[group] = nil
+		_, _, _ = unix.Recvfrom(k.out, make([]byte, 1), unix.MSG_DONTWAIT) // Linux closes its descriptors
+	}
+	for _, locks := range due {
+		k.send(locks)
+	}
+}
+
+// send is for the locks of one group.
+func (k *Locker) send(locks []keptLock) {
+	for some := range slices.Chunk(locks, locksInMessage) {
 		var text bytes.Buffer
 		var fds []int
 		for _, l := range some {
 			fds = append(fds, l.fds...)
 		}
-		if json.NewEncoder(&text).Encode(some) == nil && unix.Sendmsg(k.in, text.Bytes(), unix.UnixRights(fds...), nil, unix.MSG_DONTWAIT) == nil {
-			k.queued++
+		if gob.NewEncoder(&text).Encode(some) == nil && unix.Sendmsg(k.in, text.Bytes(), unix.UnixRights(fds...), nil, unix.MSG_DONTWAIT) == nil {
+			k.queued = append(k.queued, some[0].group())
 		}
-	}
-	for ; old > 0; old, k.queued = old-1, k.queued-1 {
-		_, _, _ = unix.Recvfrom(k.out, make([]byte, 1), unix.MSG_DONTWAIT) // Linux closes its descriptors
 	}
 }
 
 // saveLocks gives the Locker, if there is one, the locks as they are now.
 func (s *server) saveLocks() {
 	defer s.showBanner()
-	k := s.config.Locker
-	if k == nil {
-		return
+	if k := s.config.Locker; k != nil {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.replace(s.folder, s.locksToKeep)
 	}
-	var locks []keptLock
+}
+
+// locksToKeep makes new descriptors.
+func (s *server) locksToKeep() (locks []keptLock) {
 	for handle, l := range s.locks {
 		kept := keptLock{Folder: s.folder, Journal: s.locksJournal, Since: l.since, Handle: handle, Writable: l.writable, Flock: l.flock, Ranges: l.ranges}
 		keep := func(f *os.File) bool {
@@ -180,9 +209,7 @@ func (s *server) saveLocks() {
 			locks = append(locks, keptLock{Folder: s.folder, Journal: s.locksJournal, Handle: handle, Removed: true, fds: []int{fd}})
 		}
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.replace(s.folder, locks)
+	return locks
 }
 
 // claimLocks gives a new server those that the Locker has for its folder.
@@ -208,7 +235,8 @@ func (s *server) claimLocks() {
 		if len(files) != len(kept.fds) {
 			continue
 		}
-		l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable, since: kept.Since}
+		l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable, since: kept.Since, taken: lockCost * len(files)}
+		descriptorsTaken.Add(int64(l.taken)) // whatever the ceiling, since they are open already
 		if kept.Flocked {
 			l.flocked = files[0]
 		}

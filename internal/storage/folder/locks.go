@@ -24,12 +24,14 @@ type lockedFile struct {
 	shared, written bool
 	// inherited says that it is from an earlier term, and the chip has not named it since. The last change of its locks may be missing above.
 	inherited bool
+	taken     int    // of the budget
 	since     uint64 // as in foldermsg.KeptFile
 }
 
 func (l *lockedFile) close() {
 	l.flocked.Close()
 	l.ranged.Close()
+	giveBack(l.taken)
 }
 
 // lock answers a Lock.
@@ -98,6 +100,12 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 	if !needsFlocked && !needsRanged {
 		return event{}, nil
 	}
+	if more := lockCost*countOf(l.flocked != nil || needsFlocked, l.ranged != nil || needsRanged) - l.taken; more > 0 {
+		if !forLocks.take(more) {
+			return event{}, unix.ENOLCK
+		}
+		l.taken += more
+	}
 	f, name, err := s.find(m.File)
 	if err != nil {
 		return name, err
@@ -114,6 +122,10 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 		err = l.openRanged(f, writes)
 	}
 	return name, err
+}
+
+func countOf(truths ...bool) int {
+	return len(slices.DeleteFunc(truths, func(is bool) bool { return !is }))
 }
 
 // openRanged opens the file for writing only once a lock needs that, since the host cannot run it meanwhile. Read locks move to the new descriptor.

@@ -212,6 +212,10 @@ func (p *Pool) join(share *Share, o Offer, top file, mounts *os.File, known syst
 		}
 		top.close()
 		mounts.Close()
+	case top.exists() && !forServers.take(serverCost):
+		top.close()
+		mounts.Close()
+		return errNoRoom("folder")
 	case top.exists():
 		s = p.startLocked(o.Folder, top, newMountTable(mounts), known)
 	default:
@@ -270,12 +274,12 @@ func (s *server) setView(view foldermsg.View) {
 	s.view, s.toldView = view, view
 }
 
-// mostLingering bounds what the folders of past jobs take, which is about a megabyte and five descriptors each.
-const mostLingering = 64
+// mostLingering bounds what the folders of past jobs take, which is about a megabyte each, and a sixteenth of the descriptors in all.
+func mostLingering() int { return max(1, min(64, descriptorLimit()/16/serverCost)) }
 
 func (p *Pool) noteRestLocked(s *server) {
 	p.forgetRestLocked(s)
-	if p.rested = append(p.rested, s); len(p.rested) > mostLingering {
+	if p.rested = append(p.rested, s); len(p.rested) > mostLingering() {
 		p.rested[0].crowdedOut.Store(true)
 		p.rested[0].nudge()
 		p.rested = slices.Delete(p.rested, 0, 1)
@@ -339,6 +343,7 @@ func (p *Pool) remove(s *server, failure error) {
 	s.dirty.close()
 	s.top.close()
 	s.mounts.close()
+	giveBack(serverCost)
 	delete(p.servers, s.folder)
 	p.forgetRestLocked(s)
 	if p.closed {

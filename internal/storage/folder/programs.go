@@ -30,7 +30,9 @@ func (s *server) fetchProgram(ctx context.Context, path string) {
 		s.copies[st.id].version == st.version || s.programs[s.chipID(st)] != nil {
 		return
 	}
-	if f, err := s.open(p); err == nil {
+	if f, err := s.open(p); err != nil || !forBatches.take(readingCost) {
+		f.close()
+	} else {
 		s.programs[s.chipID(f.status)] = new(program)
 		s.beginLargeFetch(ctx, largeFetch{reading: &reading{file: f, name: s.nameOf(p)}, program: s.chipID(f.status)})
 	}

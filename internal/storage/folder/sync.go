@@ -26,6 +26,8 @@ type dirtySet struct {
 	files map[inode]*os.File
 	// systems, by device, are synced whole as well, for the names and attributes of what cannot be opened.
 	systems map[uint64]*os.File
+	// room is how many files it may have beyond the first.
+	room int
 	// failure is the first of any part that was synced early, or cannot be synced.
 	failure error
 	// newest is the latest time, by this machine's clock, that the chip's clock has given to any.
@@ -103,7 +105,11 @@ func openSystem(f file) (*os.File, error) {
 
 // makeRoom syncs the files that are open, if no more may be.
 func (d *dirtySet) makeRoom() {
-	if len(d.files) >= descriptorShare() {
+	switch {
+	case len(d.files) <= d.room:
+	case len(d.files) < descriptorShare() && forBatches.take(1):
+		d.room++
+	default:
 		d.syncFiles(slices.Collect(maps.Keys(d.files))...)
 	}
 }
@@ -158,6 +164,8 @@ func (d *dirtySet) close() {
 	for _, f := range d.systems {
 		f.Close()
 	}
+	giveBack(d.room)
+	d.room = 0
 }
 
 func (d *dirtySet) sync() error {

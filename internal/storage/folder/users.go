@@ -22,8 +22,13 @@ import (
 func (s *server) keepRemoved(handle foldermsg.Handle, fd int) {
 	if _, kept := s.removed[handle]; kept {
 		return
-	} else if fd, err := duplicate(fd); err == nil {
+	} else if !forLocks.take(lockCost) {
+		return
+	}
+	if fd, err := duplicate(fd); err == nil {
 		s.removed[handle] = fd
+	} else {
+		giveBack(lockCost)
 	}
 }
 
@@ -32,6 +37,7 @@ func (s *server) dropRemoved(handles []foldermsg.Handle) {
 	for _, handle := range handles {
 		if fd, kept := s.removed[handle]; kept {
 			unix.Close(fd)
+			giveBack(lockCost)
 			delete(s.removed, handle)
 		}
 	}

@@ -1,0 +1,113 @@
+package folder
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// All servers of a process have one budget of descriptors. Each use takes its own before it opens them, and has a ceiling beyond which
+// it does without or is refused. So what is dispensable gives way first, and nothing fails halfway with EMFILE.
+//
+// Invariant: a quarter of the process's limit is never given out but to clients, and an eighth to nobody. So a client can always
+// come to collect a job, or be told that there is no room.
+
+// A use is what descriptors are taken for. Its value is its ceiling, in sixteenths of the limit.
+type use int64
+
+const (
+	forWatches use = 4
+	// forCaches and forOpens end where docs/folders.md says. A folder whose jobs have few files open may go on to forFewOpens.
+	forCaches   use = 8
+	forOpens    use = 8
+	forLocks    use = 9
+	forServers  use = 11
+	forFewOpens use = 12
+	// forBatches lets a server work on more than one file at a time.
+	forBatches use = 12
+	forClients use = 14
+)
+
+// What each thing takes at most.
+const (
+	// serverCost has its top, mounts, link, ledger, banner and watcher, and those with which it works on one file.
+	serverCost = 16
+	// lockCost has the open file of one kind of lock, and its copy in the Locker.
+	lockCost = 2
+	// readingCost has a file, that file open for reading, and its copy in the store.
+	readingCost = 3
+	// clientCost has a connection, and what comes over it.
+	clientCost = 2
+)
+
+var descriptorLimit = sync.OnceValue(func() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // it cannot fail
+	return int(min(limit.Cur, 1<<30))
+})
+
+// descriptorShare is how many descriptors a server may keep for one purpose, other than the files that guests have open.
+func descriptorShare() int { return max(4, min(descriptorLimit()/32, 1024)) }
+
+var descriptorsTaken atomic.Int64
+
+// take reports whether there is room for some descriptors. If so, giveBack must follow.
+func (u use) take(count int) bool {
+	for {
+		taken := descriptorsTaken.Load()
+		if taken+int64(count) > u.ceiling() {
+			return false
+		} else if descriptorsTaken.CompareAndSwap(taken, taken+int64(count)) {
+			return true
+		}
+	}
+}
+
+func (u use) ceiling() int64 { return int64(descriptorLimit()) * int64(u) / 16 }
+
+func giveBack(count int) {
+	if descriptorsTaken.Add(-int64(count)) < 0 {
+		panic("more descriptors have been given back than taken")
+	}
+}
+
+// duplicate reports whether it has made another descriptor of a file, which is for closeTaken.
+func (u use) duplicate(fd int) (_ int, made bool) {
+	if !u.take(1) {
+		return 0, false
+	}
+	fd, err := duplicate(fd)
+	if err != nil {
+		giveBack(1)
+	}
+	return fd, err == nil
+}
+
+func closeTaken(fd int) {
+	unix.Close(fd)
+	giveBack(1)
+}
+
+// takeBatch returns how many of some files may be read at once, which is at least one.
+func takeBatch(wanted int) (size int, end func()) {
+	size = max(1, min(wanted, descriptorShare()))
+	for size > 1 && !forBatches.take((size-1)*readingCost) {
+		size /= 2
+	}
+	return size, func() { giveBack((size - 1) * readingCost) }
+}
+
+// AdmitClient takes room for a client's connection to this process, until leave is called.
+func AdmitClient() (leave func(), _ error) {
+	if !forClients.take(clientCost) {
+		return nil, errNoRoom("command")
+	}
+	return func() { giveBack(clientCost) }, nil
+}
+
+func errNoRoom(what string) error {
+	return fmt.Errorf("the folders' server has no room for another %s within its limit of %d open files: "+
+		"collect some jobs (see `rookery jobs`), or raise `ulimit -Hn` where it is started", what, descriptorLimit())
+}
