@@ -179,7 +179,7 @@ func TestADirectoryThatIsMountedTwiceIsInBothPlaces(t *testing.T) {
 		test "$(cat p/a/d/f p/a/g | xargs)" = "1 2 3"`).ends(0)
 }
 
-// Before each input the chip takes what the host has of the file, which is only its beginning.
+// Before each input the chip is told what the host has of the file, which is only its beginning.
 func TestLaterWritesLeaveTheRescuedVersionWhole(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
@@ -268,15 +268,19 @@ func TestAHugeSparseFileIsRescued(t *testing.T) {
 		test "$(head -c 5 $kept) $(tail -c 6 $kept)" = "first 30000"`).ends(0, "the job's version is")
 }
 
+// touchCut has the host keep changing p/d once it is full. Otherwise the chip would not take the cut version.
+const touchCut = `(until [ -e over ]; do ! ls $TMPDIR/rookery-results-*/d >/dev/null 2>&1 || touch -c p/d; sleep 0.05; done) &
+	trap ': >over; wait' EXIT; `
+
 func TestSortingACutFileLeavesTheRescuedVersionWhole(t *testing.T) {
 	t.Parallel()
-	onSmallDisk(t, "run", "size=64k", `$job sh -c 'seq 30000 >d; while test $(wc -l <d) = 30000; do :; done; sort -n -o d d' || test $? = 125
+	onSmallDisk(t, "run", "size=64k", touchCut+`$job sh -c 'seq 30000 >d; while test $(wc -l <d) = 30000; do :; done; sort -n -o d d' || test $? = 125
 		seq 30000 | cmp - $TMPDIR/rookery-results-*/d >&2`).ends(0, "the job's earlier version is")
 }
 
 func TestAWriteAtTheEndOfACutFileLeavesTheRescuedVersionWhole(t *testing.T) {
 	t.Parallel()
-	onSmallDisk(t, "run", "size=64k", `$job sh -c 'seq 30000 >d; while test $(wc -l <d) = 30000; do :; done
+	onSmallDisk(t, "run", "size=64k", touchCut+`$job sh -c 'seq 30000 >d; while test $(wc -l <d) = 30000; do :; done
 			echo end | dd of=d bs=4 seek=$(wc -c <d) oflag=seek_bytes conv=notrunc' || test $? = 125
 		seq 30000 | cmp - $TMPDIR/rookery-results-*/d >&2
 		grep -q end $TMPDIR/rookery-results-*/d-2`).ends(0, "the job's earlier version is")

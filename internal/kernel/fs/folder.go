@@ -45,9 +45,11 @@ type gateway struct {
 
 	// orphans are the directories that the host has taken away from where they were. They may turn up elsewhere.
 	orphans []node.Name
-	cache   cacheQueue
-	moves   *coherence.Line
-	crowd   crowd
+	// cutFiles has all that are as in folder_refused.go.
+	cutFiles []node.Name
+	cache    cacheQueue
+	moves    *coherence.Line
+	crowd    crowd
 
 	// clock orders what is asked of servers and what is heard from them.
 	clock uint64
@@ -310,6 +312,7 @@ func (u unmountFolder) Deliver(n *node.Node, _ node.ID) {
 	delete(g.mounts, u.Mount)
 	f.mounts--
 	f.setTerms(n, u.Mount, foldermsg.Terms{})
+	g.takeCutFiles(n, f)
 	g.tidy(n, f)
 	g.changed.WakeAll()
 }

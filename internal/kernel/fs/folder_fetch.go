@@ -25,7 +25,7 @@ func init() {
 // refresh adds to a round the update that brings a file up to date with what a server has said, if it needs one.
 func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.Name, stat *foldermsg.Stat, asked uint64) {
 	n, file := t.Node, g.files.Look(name)
-	if file == nil || file.released || file.mode&abi.S_IFMT != stat.Mode&abi.S_IFMT {
+	if file == nil || file.released || file.mode&abi.S_IFMT != stat.Mode&abi.S_IFMT || g.passesOver(name, stat.Version) {
 		return
 	}
 	// A store through a mapping of the host's may change nothing but the bytes.
@@ -242,6 +242,7 @@ func (r refreshed) Install(n *node.Node) {
 		file.content = r.Stat.Content
 	}
 	file.seen.Version, file.mode, file.sharing.behind, file.sharing.presumed = now, r.Stat.Mode, false, r.Presumed
+	file.cut = foldermsg.Version{}
 	file.renamed, file.relinked, file.story, file.overtaken = false, false, 0, file.overtaken || was != now
 	if r.Mapped || r.Bereft && f.held[r.Inode] == 0 { // the server may soon have no way to a file that it does not hold
 		g.fetch(n, f, r.Inode).forOpenFile = true
@@ -308,6 +309,10 @@ func (r *askBytes) Serve(t *node.Task) (any, error) {
 	if f == nil || file == nil {
 		return nil, abi.ESTALE
 	}
+	if g.isCut(file) && slices.Contains(file.refusedFor, r.File.Volume.Mount) {
+		return nil, abi.EIO
+	}
+	g.files.Get(r.File.Inode).giveUpCut()
 	if g.unanswered(file.lastChange) && file.lastChange.folder != f.number {
 		if f = g.folder(file.lastChange.folder); f.reachable() {
 			return nil, g.changed.Wait(t)

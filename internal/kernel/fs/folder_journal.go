@@ -229,6 +229,7 @@ func (g *gateway) reportResult(c *change, result *foldermsg.Result) {
 			}
 		}
 		file.refusal, file.refusedFor = result.Refusal, mounts
+		g.noteCut(c.files[0], file, result.Cut)
 	}
 }
 

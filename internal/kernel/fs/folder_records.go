@@ -55,6 +55,8 @@ type hostFile struct {
 	// refusal is the last of a Result, and refusedFor has the mounts of that change, with all that are left of earlier refused ones.
 	refusal    abi.Errno
 	refusedFor []uint32
+	// cut is the version in which that has left the host's file, until the chip takes one of the host's.
+	cut foldermsg.Version
 	// noRoom is likewise, and noRoomAt its change.
 	noRoom   abi.Errno
 	noRoomAt changeRef

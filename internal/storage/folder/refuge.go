@@ -63,6 +63,10 @@ func (a *attempt) rescue(failure error) error {
 	d, diverted := a.ledger.diverted[a.File.Handle]
 	ofBytes := a.Op.IsOfBytes()
 	if ofBytes {
+		if f, _, err := a.find(a.File); err == nil {
+			a.result.Cut = a.versionOf(f.status)
+			f.close()
+		}
 		a.result.Refusal = errnoOf(failure)
 		if diverted {
 			a.result.Refusal = errnoOf(cmp.Or(d.Cause, unix.EIO))

@@ -176,6 +176,8 @@ type Result struct {
 	Problem, Note string
 	// Refusal is why the host has not taken a change of File's bytes. An fsync of that file then fails with it.
 	Refusal abi.Errno
+	// Cut goes with it, and is the version that the host has of File. It is zero if there is none.
+	Cut Version
 	// NoRoom is why the host has not reserved what SetsRoom asked for.
 	NoRoom abi.Errno
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
