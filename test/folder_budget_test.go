@@ -28,7 +28,7 @@ func TestAServerWithNoRoomRefusesAFolderAndServesTheOthers(t *testing.T) {
 			ids = append(ids, strings.TrimSpace(job.stdout.String()))
 			continue
 		}
-		if said := job.stderr.String(); job.cmd.ProcessState.ExitCode() != 125 || !strings.Contains(said, "no room for another folder") || n < 8 {
+		if said := job.stderr.String(); job.cmd.ProcessState.ExitCode() != 125 || !strings.Contains(said, "no room for another folder") || n < 4 {
 			t.Fatalf("job %d ended with %v: %s", n, job.cmd.ProcessState, said)
 		}
 		break

@@ -212,6 +212,9 @@ func (g *gateway) close(n *node.Node, f *folder) {
 		g.takeResult(n, f, &foldermsg.Result{Number: j.answered + 1})
 	}
 	f.journal.dropThrough(n, f.journal.last)
+	for _, name := range slices.SortedFunc(maps.Keys(f.followed), compareInodes) {
+		g.endAdrift(n, f, name)
+	}
 	g.forgetFolder(n, f)
 	for _, name := range slices.SortedFunc(maps.Keys(f.held), compareInodes) {
 		if g.endSparing(name) {

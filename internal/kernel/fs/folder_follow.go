@@ -73,6 +73,7 @@ func (r *follower) Serve(t *node.Task) (any, error) {
 		}
 		for _, handle := range m.Unwatched {
 			delete(f.followed, fileOf(handle))
+			g.endAdrift(n, f, fileOf(handle))
 		}
 		r.question = g.ask(n, f, f.top, func(number uint64) any {
 			m.Question = number
@@ -84,6 +85,43 @@ func (r *follower) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	return nil, nil
+}
+
+// traceWatchedBeneath finds a directory that has moved by way of what is watched in it, unless the server has a descriptor of that itself.
+func (g *gateway) traceWatchedBeneath(n *node.Node, f *folder, dir node.Name) {
+	if !g.isDirectory(dir) || f.followed[dir] {
+		return
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(f.followed), compareInodes) {
+		if file := g.files.Look(name); file != nil && g.isBeneath(file.parent(), dir) {
+			g.trace(n, f, name)
+		}
+	}
+}
+
+// takeAdrift takes in a change of a file that is watched, and has no name on the chip.
+func (g *gateway) takeAdrift(t *node.Task, round *node.Round, f *folder, name node.Name, stat *foldermsg.Stat) error {
+	switch file := g.files.Look(name); {
+	case round.Len() > 0 || file == nil || file.released || !file.adrift || len(file.names) > 0:
+	case stat.Links > 0:
+		return g.takeNameless(t, round, f, name, stat)
+	default:
+		var tale narration
+		tale.lose(file.entry(name), true)
+		tellWatchers(t.Node, tale.events)
+		g.files.Get(name).links = 0
+		g.endAdrift(t.Node, f, name)
+	}
+	return round.Wait()
+}
+
+// endAdrift lets such a file go.
+func (g *gateway) endAdrift(n *node.Node, f *folder, name node.Name) {
+	if file := g.files.Look(name); file != nil && file.adrift {
+		if g.files.Get(name).adrift = false; len(file.names) == 0 && !file.released {
+			g.tellNameless(n, f, name, file.links)
+		}
+	}
 }
 
 // holdOnHost is for a chdir, which waits for the server as an open does. endHoldOnHost must follow each step.

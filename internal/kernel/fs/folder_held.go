@@ -324,7 +324,9 @@ func (r *tracer) giveUp(n *node.Node, g *gateway, file *hostFile) {
 		tale.lose(file.entry(r.file), true)
 		tellWatchers(n, tale.events)
 	}
-	if file.directory == nil {
+	if file.directory == nil && found.Stat.Links > 0 && r.folder.followed[r.file] {
+		g.files.Get(r.file).adrift = true
+	} else if file.directory == nil {
 		g.tellNameless(n, r.folder, r.file, links)
 	}
 }

@@ -400,6 +400,7 @@ func (g *gateway) disown(n *node.Node, f *folder, name node.Name, moved bool) {
 	follows := (moved || file.directory == nil && file.links > 1) && (isWatched(n, name) || file.directory != nil && len(g.watchedBeneath(n, name)) > 0)
 	if follows {
 		g.trace(n, f, name).follows = true
+		g.traceWatchedBeneath(n, f, name)
 	}
 	if file.directory == nil {
 		if !follows {

@@ -242,7 +242,7 @@ func (g *gateway) takeNameless(t *node.Task, round *node.Round, f *folder, name 
 	case round.Len() > 0 || file == nil || !file.isRegular() || file.released:
 	case file.moving > 0 || g.unanswered(file.lastChange):
 		g.files.Get(name).overlooked = true
-	case hasOtherBytes(file.seen.Version, stat.Version):
+	case hasOtherBytes(file.seen.Version, stat.Version) && (f.held[name] > 0 || !f.followed[name]):
 		g.fetch(t.Node, f, name).forOpenFile = true
 	default:
 		g.refresh(t, round, f, name, stat, 0)

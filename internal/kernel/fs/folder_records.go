@@ -80,6 +80,8 @@ type hostFile struct {
 	story foldermsg.Story
 	// unclosed says that watchers have been told of a write of the host's, and not of its close.
 	unclosed bool
+	// adrift says that it keeps its inode for a watch, though the chip has found none of its names.
+	adrift bool
 	// lostLast says that the links that the host last took from it, while something was watched, were all that it had.
 	lostLast bool
 

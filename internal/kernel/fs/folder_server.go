@@ -195,6 +195,9 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Written:
 		name := fileOf(m.File)
+		if m.OnlyWatched {
+			return g.takeAdrift(t, &r.round, f, name, &m.Stat)
+		}
 		if file := g.files.Get(name); file != nil && r.round.Len() == 0 {
 			file.sharing.users, file.sharing.behind = cmp.Or(m.Users, file.sharing.users), hasOtherBytes(file.seen.Version, m.Stat.Version)
 			// A new ctime may be all that shows a rewrite. The old bytes stay until the new ones are here.

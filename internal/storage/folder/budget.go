@@ -19,16 +19,27 @@ type use int64
 
 const (
 	forWatches use = 4
-	// forCaches and forOpens end where docs/folders.md says. A folder whose jobs have few files open may go on to forFewOpens.
-	forCaches   use = 8
-	forOpens    use = 8
-	forLocks    use = 9
-	forServers  use = 11
-	forFewOpens use = 12
+	forCaches  use = 8
 	// forBatches lets a server work on more than one file at a time.
-	forBatches use = 12
+	forBatches use = 8
+	// forOpens and forLocks are for the files of jobs. A folder whose jobs have few of a kind may go on to forFew.
+	forOpens   use = 8
+	forLocks   use = 9
+	forServers use = 10
+	forFew     use = 12
 	forClients use = 14
 )
+
+// mostServers leaves the jobs of each folder as many descriptors as its server takes.
+func mostServers() int { return max(1, int(forFew.ceiling())/2/serverCost) }
+
+// forJobs is the use of one more of a kind, of which a folder's jobs have so many.
+func (u use) forJobs(have int) use {
+	if have < descriptorShare() {
+		return forFew
+	}
+	return u
+}
 
 // What each thing takes at most.
 const (

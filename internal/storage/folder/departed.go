@@ -103,5 +103,5 @@ func (s *server) reportNameless(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return s.reportWatched(ctx)
 }

@@ -14,7 +14,7 @@ type handles struct {
 	// mapped counts those of open that guests have mapped.
 	mapped map[foldermsg.FileID]int
 	// watched are as in foldermsg.Hold.
-	watched map[foldermsg.Handle]int
+	watched map[foldermsg.Handle]*watchedFile
 	// These are as in departed.go.
 	reported generations[foldermsg.FileID]
 	agedAt   time.Time

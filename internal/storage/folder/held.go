@@ -54,49 +54,9 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 	return nil
 }
 
-// follow keeps descriptors of the files that guests watch. With none, a watch ends if its file moves to where no job has looked.
-func (s *server) follow(m foldermsg.Hold) {
-	h := &s.handles
-	for _, handle := range m.Unwatched {
-		h.unwatch(handle)
-	}
-	for _, target := range m.Watched {
-		h.unwatch(target.Handle)
-		f, _, err := s.findOpened(target)
-		if err == nil && s.systems.of(f.status).local { // on NFS, a removed file that is open keeps its directory
-			h.watch(target.Handle, f)
-		}
-		f.close()
-	}
-}
-
-func (h *handles) watch(handle foldermsg.Handle, f file) {
-	if h.watched == nil {
-		h.watched = map[foldermsg.Handle]int{}
-	}
-	if fd, kept := forWatches.duplicate(f.fd); kept {
-		h.watched[handle] = fd
-	}
-}
-
-func (h *handles) unwatch(handle foldermsg.Handle) {
-	if fd, watched := h.watched[handle]; watched {
-		closeTaken(fd)
-		delete(h.watched, handle)
-	}
-}
-
-// roomForOpens is the use of the next file that is held.
-func (h *handles) roomForOpens() use {
-	if len(h.open) < descriptorShare() {
-		return forFewOpens
-	}
-	return forOpens
-}
-
 // checkRoom fails as Linux does when its table of open files is full.
 func (h *handles) checkRoom() error {
-	if descriptorsTaken.Load() >= h.roomForOpens().ceiling() {
+	if descriptorsTaken.Load() >= forOpens.forJobs(len(h.open)).ceiling() {
 		return unix.ENFILE
 	}
 	return nil
@@ -107,7 +67,7 @@ func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 	if h.open == nil {
 		h.open, h.mapped = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}
 	}
-	fd, kept := h.roomForOpens().duplicate(f.fd)
+	fd, kept := forOpens.forJobs(len(h.open)).duplicate(f.fd)
 	if !kept {
 		return unix.ENFILE
 	}
@@ -152,11 +112,14 @@ func (s *server) probe(ctx context.Context, m foldermsg.Probe) error {
 func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
 	answer := foldermsg.Located{Question: m.Question}
 	f, _, err := s.find(foldermsg.Target{Handle: m.File})
-	if fd, watched := s.handles.watched[m.File]; watched && err != nil {
-		f, err = s.systems.duplicate(fd)
+	watched := s.handles.watched[m.File]
+	if watched != nil && err != nil {
+		f, err = s.systems.duplicate(watched.fd)
 	}
 	if err == nil {
-		answer.Path, _ = s.presentPath(f)
+		if answer.Path, _ = s.presentPath(f); watched != nil {
+			watched.nameless, watched.version = answer.Path == "" && f.isRegular(), f.version
+		}
 		answer.Stat, err = s.describe(f.fd, "", f.status)
 		f.close()
 	}

@@ -101,7 +101,7 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 		return event{}, nil
 	}
 	if more := lockCost*countOf(l.flocked != nil || needsFlocked, l.ranged != nil || needsRanged) - l.taken; more > 0 {
-		if !forLocks.take(more) {
+		if !forLocks.forJobs(len(s.locks)).take(more) {
 			return event{}, unix.ENOLCK
 		}
 		l.taken += more

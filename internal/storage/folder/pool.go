@@ -212,7 +212,7 @@ func (p *Pool) join(share *Share, o Offer, top file, mounts *os.File, known syst
 		}
 		top.close()
 		mounts.Close()
-	case top.exists() && !forServers.take(serverCost):
+	case top.exists() && (len(p.servers) >= mostServers() || !forServers.take(serverCost)):
 		top.close()
 		mounts.Close()
 		return errNoRoom("folder")

@@ -22,7 +22,7 @@ import (
 func (s *server) keepRemoved(handle foldermsg.Handle, fd int) {
 	if _, kept := s.removed[handle]; kept {
 		return
-	} else if !forLocks.take(lockCost) {
+	} else if !forLocks.forJobs(len(s.removed)).take(lockCost) {
 		return
 	}
 	if fd, err := duplicate(fd); err == nil {

@@ -229,7 +229,7 @@ type Hold struct {
 	Closed   []Handle
 	// Mapped are those of Open that guests have mapped. Their Entries have Content, unless that is large.
 	Mapped []Handle
-	// Watched have guests' watches until they are Unwatched. Their descriptors serve only for Locate, and only while there is room.
+	// Watched have guests' watches until they are Unwatched. Their descriptors serve only for Locate and Written, and only while there is room.
 	Watched   []Target
 	Unwatched []Handle
 	// Relocked ends the locks that were Kept, and that no Lock has named since.
@@ -272,6 +272,8 @@ type Written struct {
 	Users  Users
 	// InFolder says that it has a name in the folder, of which the chip has not been told.
 	InFolder bool
+	// OnlyWatched says that it is not held, but Watched, and that a Locate has found no path to it.
+	OnlyWatched bool
 }
 
 // Users says whether programs on the host use a file that has lost its last name.
