@@ -32,7 +32,7 @@ func jobsCommand() *cobra.Command {
 	}
 	cmd.Long = cmd.Short + `.
 
-A job is queued, running, finished, or blocked: it has no client, and needs one for more output, an fsync or a lock.
+A job is queued, running, finished, or blocked: it waits for a folder, or has no client and needs one for more output, an fsync or a lock.
 One that is queued waits for cores or for memory, and the number after that is its place.
 It is listed until a client has had its output and status, or "rookery kill --discard" drops them.`
 	// Off by default, for the reason in status.go.

@@ -37,6 +37,9 @@ func logsCommand() *cobra.Command {
 		if m.Folders {
 			say("the job has ended, but its changes may not be in its folders yet: if those are out of reach, that takes `rookery attach`")
 			return
+		} else if m.Server {
+			say("the job waits for a folder that is out of reach: `rookery attach` on its machine brings it back")
+			return
 		}
 		say("the job has written all that the chip keeps, or must sync or lock its output, and waits for `rookery attach`")
 	}

@@ -70,7 +70,7 @@ func beginReplay(ctx context.Context, c *chip.Chip, limits folder.Limits, top *o
 	serving := foldermsg.Serving{Journal: p.Journal, Term: p.Term, Synced: p.Synced, Sent: p.Sent, Date: time.Now().UnixNano()}
 	r.toServer <- serving
 
-	config, dialled := c.FolderConfig(false), false
+	config, dialled := c.FolderConfig(), false
 	from := folder.Forebear{Journal: journal.Id, LastTerm: journal.Term, MadeIn: liveID(journal.Top)}
 	if kept != nil || carried != nil { // an earlier replay has come after all of that journal's servers
 		from.LastTerm = math.MaxUint64

@@ -127,7 +127,7 @@ func (s *thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archiv
 		case message.Withdrawn:
 			err = ErrWithdrawn
 		case message.Done:
-			if err := s.readFolders(ctx, mounts, m.Mounts, sink); err != nil {
+			if err := s.readFolders(ctx, mounts, sink); err != nil {
 				return nil, err
 			}
 			if len(m.Problems) > 0 {
@@ -141,15 +141,7 @@ func (s *thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archiv
 	}
 }
 
-func (s *thisRelease) readFolders(ctx context.Context, mounts []message.Mount, numbers []uint32, sink archive.Sink) error {
-	for _, m := range mounts {
-		if m.Dir == "" {
-			continue
-		}
-		if err := readUses(ctx, s.chip, m, numbers, sink); err != nil {
-			return err
-		}
-	}
+func (s *thisRelease) readFolders(ctx context.Context, mounts []message.Mount, sink archive.Sink) error {
 	for _, m := range mounts {
 		if m.Dir == "" || m.ReadOnly {
 			continue

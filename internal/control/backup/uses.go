@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,39 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/abi"
-	"rookery/internal/control/chip"
-	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/hostfile"
 )
 
-// A job whose folder was out of reach may have used what the host had already changed. The chip would find that out when the
-// folder's server came back. For a job that came from an archive, its client does.
-
-// readUses gives a sink what a job, which had some mounts, has used of a folder that is out of reach.
-func readUses(ctx context.Context, c *chip.Chip, m message.Mount, mounts []uint32, sink archive.Sink) error {
-	l, err := dial(ctx, c, m.Live.Account.Gateway(c.Kernels()))
-	if err != nil {
-		return err
-	}
-	defer l.Close()
-	l.send(ctx, foldermsg.GetUses{Folder: m.Live, Mounts: mounts})
-	uses, err := expect[foldermsg.Uses](ctx, l)
-	if len(uses.List) > 0 {
-		err = sink.Put(&archive.Folder{GuestPath: []byte(m.Guest), HostPath: []byte(m.Dir)})
-	}
-	for i := 0; i < len(uses.List) && err == nil; i++ {
-		u := uses.List[i]
-		use := &archive.Use{Path: []byte(path.Clean(u.Path)), Listed: u.Listed, Since: u.Since, Until: u.Until}
-		if u.Mode != 0 {
-			use.Seen = archivedTarget(foldermsg.Target{Seen: u.Seen}).Seen
-			use.Seen.Mode = u.Mode
-		}
-		err = sink.Put(use)
-	}
-	return err
-}
+// Up to release 0.3.0 a job went on while its folder was out of reach, and may have used what the host had already changed.
+// The archives of those releases say what it used, and its client checks that.
 
 // checkUse comes before any of the job's changes is made.
 func (c *collector) checkUse(u *archive.Use) error {

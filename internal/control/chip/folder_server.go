@@ -88,7 +88,7 @@ func serveFolders(state string, flags []string) error {
 	if err != nil {
 		return err
 	}
-	config := c.FolderConfig(len(c.Hosts) > 1)
+	config := c.FolderConfig()
 	config.Linger, config.Began, config.Ended = folderLinger, c.recordFolder, c.forgetFolder
 	if slices.Contains(flags, process.LockerFlag) {
 		config.Locker = folder.OpenLocker(lockerFD, lockerFD+1)

@@ -53,7 +53,7 @@ func (c *Chip) shareItself(ctx context.Context, dir *os.File, o folder.Offer, re
 	if o.Sparse != 0 {
 		o.Limits.Add(c.FolderLimits())
 	}
-	pool, _ := ownPools.LoadOrStore(c.State, folder.NewPool(c.FolderConfig(!c.IsTemporary())))
+	pool, _ := ownPools.LoadOrStore(c.State, folder.NewPool(c.FolderConfig()))
 	share, err := pool.(*folder.Pool).Share(ctx, dir, o, report)
 	if err != nil {
 		return SharedFolder{}, err
@@ -70,8 +70,8 @@ func (c *Chip) shareItself(ctx context.Context, dir *os.File, o folder.Offer, re
 var ownPools sync.Map
 
 // FolderConfig is for a server of the folders of this chip's jobs.
-func (c *Chip) FolderConfig(ahead bool) folder.Config {
-	config := folder.Config{Dial: c.dialGateway, Contents: contents{c.JobFiles(), c}, Own: ownFolders{}, Now: c.Instances().Clock, Ahead: ahead}
+func (c *Chip) FolderConfig() folder.Config {
+	config := folder.Config{Dial: c.dialGateway, Contents: contents{c.JobFiles(), c}, Own: ownFolders{}, Now: c.Instances().Clock}
 	if config.Account = c.folderAccount(); !c.IsTemporary() {
 		config.Ledgers = c.ledgerFolder
 	}

@@ -144,6 +144,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	var err error
 	if r.Size > 0 {
 		x.call.Caller, x.call.Faults, x.call.Hold, x.call.Tentative = r.Caller, r.Faults, r.Hold, r.Tentative
+		x.call.Series.Later = r.Series.Later
 		if data, err = r.take(t, d); err == node.ErrWait {
 			return nil, err
 		}

@@ -16,6 +16,8 @@ type Series struct {
 	ID node.Name
 	// Rest is how many bytes are to follow this one.
 	Rest int
+	// Later says that the call has moved some bytes already, and so cannot start again.
+	Later bool
 }
 
 // An Excluder is a File that takes no other write from a Write of all its bytes with a Rest, until the series ends.

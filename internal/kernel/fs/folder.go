@@ -26,7 +26,8 @@ import (
 // up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
-// folder_open.go and folder_held.go the files that are open, and folder_absence.go what follows a server's return.
+// folder_open.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,
+// folder_blocked.go what follows a server's loss, and folder_absence.go what follows a server's return.
 
 func init() {
 	codec.Register(Volume{}, (*mountFolder)(nil), unmountFolder{}, noteDangling{}, noteXattr{}, noteOwner{})
@@ -79,8 +80,12 @@ type folder struct {
 	servers             []machine.Peer
 	privileged, lingers bool
 	questions           []*question
-	// leftAt is when the last server left.
-	leftAt int64
+	// leftAt is when it was last reachable.
+	leftAt    int64
+	heartbeat heartbeat
+	// anchors are those of its mounts' jobs, and blocked the mounts whose anchors have been told that they wait for a server.
+	anchors map[uint32]node.ID
+	blocked []uint32
 	// partial is the beginning of a Listing that comes in parts.
 	partial *foldermsg.Listing
 	// batch has those that wait for the next.
@@ -172,6 +177,7 @@ func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 		name: name, number: g.lastNumber, journal: journal{name: n.Random()},
 		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
 		held: map[node.Name]int{}, holds: map[node.Name]*holder{}, terms: map[uint32]foldermsg.Terms{}, offers: map[machine.Peer]*offer{},
+		anchors: map[uint32]node.ID{},
 	}
 	top := &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR | 0o700, Links: 2}
 	if f.top = g.recognise(f, top); f.top == (node.Name{}) {
@@ -275,6 +281,7 @@ func (r *mountFolder) Serve(t *node.Task) (any, error) {
 		r.mount, f.toldIdle, f.path = g.lastNumber, false, r.Path
 		g.mounts[r.mount] = new(FolderReport)
 		f.mounts++
+		f.anchors[r.mount] = t.From
 		f.setTerms(n, r.mount, r.Terms)
 		g.askEarly(n, f, r.Program)
 	}
@@ -282,7 +289,7 @@ func (r *mountFolder) Serve(t *node.Task) (any, error) {
 	_, err := r.check.step(t, f)
 	if err == errAbsent {
 		r.check = hostCheck{gathering: r.check.gathering}
-		err = g.awaitServer(t, f)
+		err = g.awaitServer(t, f, &Volume{Mount: r.mount})
 	} else if err == nil && !f.servesView(r.Terms.View) {
 		err = abi.EXDEV
 	} else if err == nil {
@@ -306,6 +313,8 @@ func (u unmountFolder) Deliver(n *node.Node, _ node.ID) {
 	f := g.folder(u.Folder)
 	delete(g.mounts, u.Mount)
 	f.mounts--
+	f.unblock(n, u.Mount)
+	delete(f.anchors, u.Mount)
 	f.setTerms(n, u.Mount, foldermsg.Terms{})
 	g.tidy(n, f)
 	g.changed.WakeAll()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 
 	"rookery/internal/codec"
@@ -12,23 +11,21 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// While a folder has no server, jobs go on from what the chip has. That may be out of date, and what they make of it would pass for
-// newer than the host's change. So each kernel notes the first read or mapping that follows each open, and when a server is back,
-// a file that was read after the host had changed it is a conflict. So is one that was locked, or was read under a lock that
-// went with the server. So is a name that was looked up or listed, unless the job looks again once the server is back, as one does that waits for a file.
-// To lock or read the new version of a file counts as looking again.
+// Jobs wait while a folder has no server (folder_heartbeat.go), and until the next has caught up. But their locks may go with the old one.
+// So each kernel notes the first read or mapping that follows each open. When a server is back, a file that the host has changed is
+// a conflict if it was locked, or was read under a lock that was lost.
 
 func init() { codec.Register(takeReads{}, reads{}, (*catchUp)(nil), (*relock)(nil)) }
 
 const (
 	// mostReads is how many a kernel keeps before it passes them on.
 	mostReads = 1024
-	// usualDelay is how long a change of the host's may take to arrive. A read within that is a race, with or without a server.
+	// usualDelay is how long a change of the host's may take to arrive.
 	usualDelay = 50 * node.Millisecond
 )
 
 type absence struct {
-	// missed says that jobs have had to do without a server, and catchingUp counts the catchUps that are under way.
+	// missed says that the chip may have missed changes for want of a server, and catchingUp counts the catchUps that are under way.
 	missed     bool
 	catchingUp int
 	// lockers has, for each file that is locked, when each mount first took a lock on it.
@@ -38,12 +35,9 @@ type absence struct {
 	kin      map[uint32][]folderMount
 	kinLocks []kinLock
 	// kept says that the present server has locks which no job may want.
-	kept     bool
-	suspects []suspect
+	kept bool
 	// adrift has the removed files that the next server may have kept, and what is to be reported if it has not.
 	adrift map[node.Name][]blame
-	// since is the date at which the server left.
-	since int64
 	// shift is that of the present server, or of the last, for the next to go on with.
 	shift foldermsg.Shift
 }
@@ -59,20 +53,6 @@ type lostLock struct {
 	// forGood says that a later server has caught up, and had not kept them. The blames wait for that.
 	forGood bool
 	blames  []blame
-}
-
-// A suspect is a name that a job has looked at, last at a date, after the host had changed it.
-type suspect struct {
-	at   hostName
-	look mountRead
-	path string
-	// rewritten is its file, if the host has only changed the bytes of that.
-	rewritten node.Name
-}
-
-// missedBy reports whether a read has missed a change of the host's for want of a server, and not in a race.
-func (a *absence) missedBy(read mountRead, changedAt int64) bool {
-	return read.Date > min(changedAt+usualDelay, max(changedAt, a.since))
 }
 
 // loseLocks is for a server that has gone, while the journal and the questions are still as it left them.
@@ -154,23 +134,22 @@ type mountRead struct {
 	Date  int64
 }
 
-// A readKey is of a name in a directory, which is "." for a listing. With one of the Names below it is of the file Dir.
+// A readKey is of the reads of a file, or of its opens.
 type readKey struct {
-	at    hostName
-	mount uint32
+	File  node.Name
+	Mount uint32
+	Opens bool
 }
-
-const ofBytes, ofOpen = "", "/"
 
 // readLog has the reads that no gateway has been told of, by gateway.
 type readLog struct{ dates map[node.ID]map[readKey]int64 }
 
 var readLogPart = node.NewPart(func(*node.Node) *readLog { return &readLog{map[node.ID]map[readKey]int64{}} })
 
-// noteRead follows a use of a file's bytes, noteOpen an open, and noteLook a lookup or a listing, in any volume.
-func noteRead(n *node.Node, file *Ref) { noteLook(n, file, ofBytes) }
+// noteRead follows a use of a file's bytes, and noteOpen an open, in any volume.
+func noteRead(n *node.Node, file *Ref) { noteUse(n, file, false) }
 
-func noteOpen(n *node.Node, file *Ref) { noteLook(n, file, ofOpen) }
+func noteOpen(n *node.Node, file *Ref) { noteUse(n, file, true) }
 
 // noteFirstRead follows a read or a mapping. The open itself does not count, since a lock that comes between brings the host's bytes.
 func (f *regular) noteFirstRead(n *node.Node, err error) {
@@ -179,13 +158,13 @@ func (f *regular) noteFirstRead(n *node.Node, err error) {
 	}
 	f.unread = false
 	if v := &f.opened.Volume; f.moved { // this kernel may not be among the folder's users
-		n.Tell(v.Anchor, reads{[]hostName{{f.opened.Inode, ofBytes}}, []mountRead{{v.Mount, n.Date()}}})
+		n.Tell(v.Anchor, reads{[]readKey{{f.opened.Inode, v.Mount, false}}, []int64{n.Date()}})
 	} else {
 		noteRead(n, &f.opened.Ref)
 	}
 }
 
-func noteLook(n *node.Node, file *Ref, name string) {
+func noteUse(n *node.Node, file *Ref, opens bool) {
 	v := &file.Volume
 	if v.Kind != Live {
 		return
@@ -197,44 +176,38 @@ func noteLook(n *node.Node, file *Ref, name string) {
 	if log.dates[v.Anchor] == nil {
 		log.dates[v.Anchor] = map[readKey]int64{}
 	}
-	log.dates[v.Anchor][readKey{hostName{file.Inode, name}, v.Mount}] = n.Date()
+	log.dates[v.Anchor][readKey{file.Inode, v.Mount, opens}] = n.Date()
 }
 
 func (log *readLog) take(gateway node.ID) (r reads) {
 	dates := log.dates[gateway]
 	delete(log.dates, gateway)
 	compare := func(a, b readKey) int {
-		return cmp.Or(compareInodes(a.at.Dir, b.at.Dir), cmp.Compare(a.at.Name, b.at.Name), cmp.Compare(a.mount, b.mount))
+		return cmp.Or(compareInodes(a.File, b.File), cmp.Compare(a.Mount, b.Mount), count(a.Opens)-count(b.Opens))
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(dates), compare) {
-		r.Names, r.By = append(r.Names, key.at), append(r.By, mountRead{key.mount, dates[key]})
+		r.Of, r.Dates = append(r.Of, key), append(r.Dates, dates[key])
 	}
 	return r
 }
 
 // reads go to the gateway's records, as a notice or as the answer to takeReads.
 type reads struct {
-	Names []hostName
-	By    []mountRead
+	Of    []readKey
+	Dates []int64
 }
 
 func (r reads) Deliver(n *node.Node, _ node.ID) { r.Install(n) }
 
 func (r reads) Install(n *node.Node) {
 	g := gatewayPart.Of(n)
-	for i, read := range r.By {
-		at := r.Names[i]
-		switch file := g.files.Get(at.Dir); {
+	for i, key := range r.Of {
+		switch file, read := g.files.Get(key.File), (mountRead{key.Mount, r.Dates[i]}); {
 		case file == nil || g.mounts[read.Mount] == nil:
-		case at.Name == ofBytes:
-			file.reads = g.withRead(file.reads, read)
-			g.acquit(at.Dir, read)
-		case at.Name == ofOpen:
+		case key.Opens:
 			file.opens = g.withRead(file.opens, read)
-		case file.directory.looks == nil:
-			file.directory.looks = map[string][]mountRead{at.Name: {read}}
 		default:
-			file.directory.looks[at.Name] = g.withRead(file.directory.looks[at.Name], read)
+			file.reads = g.withRead(file.reads, read)
 		}
 	}
 }
@@ -264,26 +237,14 @@ func gatherReads(t *node.Task, f *folder, round *node.Round) error {
 	return round.AskAll(t, f.users, takeReads{})
 }
 
-// blameIfUsed is told of each file that the host has changed or replaced, and when it did.
-func (g *gateway) blameIfUsed(f *folder, name node.Name, changedAt int64, replaced bool) {
+// blameIfUsed is told of each file that the host has changed or replaced.
+func (g *gateway) blameIfUsed(f *folder, name node.Name) {
 	if f.absence.catchingUp == 0 {
 		return
 	}
-	first := len(f.absence.suspects)
-	for _, at := range g.files.Look(name).names {
-		g.suspect(f, at, at, changedAt)
-	}
-	for i := first; i < len(f.absence.suspects) && !replaced; i++ {
-		f.absence.suspects[i].rewritten = name
-	}
-	for _, taken := range f.absence.lockers[name] { // the call has yet to return
-		g.acquit(name, taken)
-	}
 	g.blameIfLocked(f, name)
 	for _, read := range g.files.Look(name).reads {
-		if f.absence.missedBy(read, changedAt) {
-			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", and the job went on to read the old version: touch it, and run the job again", g.describe(f, name)), "")
-		} else if f.absence.loser(name) != read.Mount {
+		if f.absence.loser(name) != read.Mount {
 			problem := fmt.Sprintf(changedMeanwhile+", though the job had read it under a lock", g.describe(f, name))
 			if f.absence.wasUnderLostLock(read, f.held[name] > 0) {
 				g.report(read.Mount, problem, "")
@@ -300,42 +261,6 @@ func (g *gateway) blameIfLocked(f *folder, name node.Name) {
 }
 
 const changedMeanwhile = "%q was changed on the host while the folder was out of the job's reach"
-
-// suspect is told of each name that the host has changed, with a name that would have shown that.
-func (g *gateway) suspect(f *folder, changed, shownBy hostName, changedAt int64) {
-	for _, look := range g.files.Look(shownBy.Dir).directory.looks[shownBy.Name] {
-		if f.absence.catchingUp > 0 && f.absence.missedBy(look, changedAt) {
-			below, _ := g.pathTo(f, changed) // its old path will do while it is moving
-			f.absence.suspects = append(f.absence.suspects, suspect{at: shownBy, look: look, path: path.Join(f.path, below)})
-		}
-	}
-}
-
-// acquit drops the suspects whose job has since locked or read their file.
-func (g *gateway) acquit(file node.Name, use mountRead) {
-	for _, f := range g.folders {
-		f.absence.suspects = slices.DeleteFunc(f.absence.suspects, func(s suspect) bool {
-			return s.rewritten == file && s.look.Mount == use.Mount && s.look.Date < use.Date
-		})
-	}
-}
-
-// judgeSuspects reports those that a job which has ended has not looked at again. It may return ErrWait.
-func (g *gateway) judgeSuspects(t *node.Task, f *folder, mount uint32, round *node.Round) error {
-	if round.Len() == 0 && len(f.absence.suspects) == 0 {
-		return nil
-	}
-	if err := gatherReads(t, f, round); err != nil {
-		return err
-	}
-	f.absence.suspects = slices.DeleteFunc(f.absence.suspects, func(s suspect) bool {
-		if dir := g.files.Look(s.at.Dir); s.look.Mount == mount && (dir == nil || lastRead(dir.directory.looks[s.at.Name], mount) <= s.look.Date) {
-			g.report(mount, fmt.Sprintf(changedMeanwhile+", and the job went by what was there before: run it again", s.path), "")
-		}
-		return s.look.Mount == mount || g.mounts[s.look.Mount] == nil
-	})
-	return nil
-}
 
 func (g *gateway) beginCatchingUp(n *node.Node, f *folder) {
 	f.absence.missed = false

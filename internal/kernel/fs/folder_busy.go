@@ -10,7 +10,7 @@ import (
 func init() { codec.Register((*askNotRunning)(nil)) }
 
 // askNotRunning goes to the gateway before a program of a live folder is opened for writing, or cut. It fails with ETXTBSY if the
-// host is running that. With no server it succeeds.
+// host is running that.
 type askNotRunning struct {
 	File Ref
 
@@ -22,7 +22,7 @@ func (r *askNotRunning) Serve(t *node.Task) (any, error) {
 		return nil, r.probe.forward.Do(t, gateway, &askNotRunning{File: r.File})
 	}
 	_, err := r.probe.step(t, r.File, func(number uint64, file foldermsg.Target) any { return foldermsg.Probe{Question: number, File: file} })
-	if err == node.ErrWait || err == abi.ETXTBSY {
+	if err == node.ErrWait || err == abi.ETXTBSY || err == abi.ERESTARTNOINTR {
 		return nil, err
 	}
 	return nil, nil
@@ -37,10 +37,12 @@ type hostProbe struct {
 // step is for the gateway. There is no answer for a file that is not on the host.
 func (p *hostProbe) step(t *node.Task, file Ref, build func(number uint64, file foldermsg.Target) any) (answer any, _ error) {
 	g := gatewayPart.Of(t.Node)
-	if p.question == nil {
+	if p.question == nil || p.question.err == errAbsent {
 		f := g.folderOf(file)
 		if f == nil || g.files.Look(file.Inode) == nil {
 			return nil, nil
+		} else if !f.reachable() {
+			return nil, g.awaitServer(t, f, &file.Volume)
 		}
 		target, err := g.target(f, file.Inode)
 		if err != nil {

@@ -187,7 +187,7 @@ func (e *eviction) Serve(t *node.Task) (any, error) {
 	if len(packed.entries) > 0 && g.files.Look(e.dir).directory.listed {
 		slices.SortFunc(packed.entries, func(a, b packedEntry) int { return a.compare(b.Name) })
 		dir := g.files.Get(e.dir)
-		dir.directory.listed, dir.directory.evicted, dir.directory.looks = false, true, nil
+		dir.directory.listed, dir.directory.evicted = false, true
 		g.packed.Set(dir.key(), packed)
 	}
 	e.freeze.thaw(g)
@@ -216,7 +216,7 @@ func (e *eviction) recall(t *node.Task, g *gateway) {
 }
 
 // isQuiet reports whether a directory is listed, and nothing is being done in it. Nothing is evicted while a server is
-// away, since the records say what has been read meanwhile.
+// away, since the records say what has been read under its locks.
 func (g *gateway) isQuiet(n *node.Node, name node.Name) bool {
 	if !g.isDirectory(name) {
 		return false

@@ -1,8 +1,6 @@
 package fs
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"rookery/internal/abi"
@@ -16,7 +14,7 @@ import (
 // have it send again, and what jobs have used in the server's absence.
 
 func init() {
-	codec.Register((*tellBacklogs)(nil), (*tellPart)(nil), (*readPart)(nil), (*tellUses)(nil))
+	codec.Register((*tellBacklogs)(nil), (*tellPart)(nil), (*readPart)(nil))
 }
 
 // exportQuery returns the task that answers a message of foldermsg/export.go, or nil for any other.
@@ -26,8 +24,6 @@ func exportQuery(peer machine.Peer, m any) node.Request {
 		return &tellBacklogs{peer: peer}
 	case foldermsg.GetPart:
 		return &tellPart{peer: peer, asked: m}
-	case foldermsg.GetUses:
-		return &tellUses{peer: peer, asked: m}
 	}
 	return nil
 }
@@ -125,88 +121,4 @@ func (r *readPart) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	return answer, nil
-}
-
-type tellUses struct {
-	peer  machine.Peer
-	asked foldermsg.GetUses
-
-	folder *folder
-	round  node.Round
-}
-
-func (r *tellUses) Serve(t *node.Task) (any, error) {
-	g := gatewayPart.Of(t.Node)
-	var answer foldermsg.Uses
-	if r.folder = cmp.Or(r.folder, g.find(r.asked.Folder)); r.folder != nil {
-		if err := gatherReads(t, r.folder, &r.round); err == node.ErrWait {
-			return nil, err
-		}
-		if f := r.folder; !f.reachable() || f.absence.catchingUp > 0 {
-			answer.List = r.list(t.Node, g, f)
-		}
-	}
-	t.Node.TellClient(r.peer, answer)
-	return nil, nil
-}
-
-func (r *tellUses) list(n *node.Node, g *gateway, f *folder) (uses []foldermsg.Use) {
-	for _, dir := range f.directories {
-		record, sh := g.files.Look(dir), part.Of(n).shards.Look(dir)
-		if record == nil || sh == nil {
-			continue
-		}
-		for _, name := range slices.Sorted(maps.Keys(record.directory.looks)) {
-			file := dir
-			if name != "." {
-				file = sh.entry(name).Inode
-			}
-			path, err := g.pathTo(f, hostName{dir, name})
-			use := r.useOf(n, g, f, file, r.lastOf(record.directory.looks[name]))
-			if use.Path, use.Listed = path, name == "."; err != abi.ENOENT && use.Until > use.Since {
-				uses = append(uses, use)
-			}
-		}
-	}
-	return uses
-}
-
-// useOf describes a file, which may be none, whose name the job has last looked at on a date.
-func (r *tellUses) useOf(n *node.Node, g *gateway, f *folder, name node.Name, looked int64) foldermsg.Use {
-	use := foldermsg.Use{Since: f.absence.since, Until: looked}
-	file := g.files.Look(name)
-	if file == nil {
-		return use
-	}
-	if use.Until = max(looked, r.lastOf(file.reads)); r.reliedOnLock(f, name, file) {
-		use.Until = n.Date()
-	}
-	// The host may have a change that has no Result, and then its version is not the one that was seen.
-	inDoubt := g.unanswered(file.lastChange) && (file.lastChange.folder != f.number || f.journal.answered < f.journal.everSent)
-	if file.seen.ID != (foldermsg.FileID{}) && !inDoubt {
-		use.Mode, use.Seen = file.mode, file.seen
-	}
-	return use
-}
-
-// reliedOnLock reports whether a lock that went with the server was to keep a file as it is.
-func (r *tellUses) reliedOnLock(f *folder, name node.Name, file *hostFile) bool {
-	return slices.Contains(r.asked.Mounts, f.absence.loser(name)) || slices.ContainsFunc(file.reads, func(read mountRead) bool {
-		return slices.Contains(r.asked.Mounts, read.Mount) && f.absence.wasUnderLostLock(read, f.held[name] > 0)
-	})
-}
-
-func (r *tellUses) lastOf(reads []mountRead) (last int64) {
-	for _, mount := range r.asked.Mounts {
-		last = max(last, lastRead(reads, mount))
-	}
-	return last
-}
-
-// MountNumbers names some volumes of live folders for foldermsg.GetUses.
-func MountNumbers(volumes []Volume) (numbers []uint32) {
-	for _, v := range volumes {
-		numbers = append(numbers, v.Mount)
-	}
-	return numbers
 }

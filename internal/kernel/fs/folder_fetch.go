@@ -228,7 +228,7 @@ func (r refreshed) Install(n *node.Node) {
 	}
 	rewritten = rewritten && file.mode&abi.S_IFMT == abi.S_IFREG
 	if rewritten && was != (foldermsg.Version{}) {
-		g.blameIfUsed(f, r.Inode, r.Stat.Ctime, false)
+		g.blameIfUsed(f, r.Inode)
 	}
 	switch dated := was != now && file.directory == nil && !file.renamed; {
 	case rewritten:
@@ -314,7 +314,7 @@ func (r *askBytes) Serve(t *node.Task) (any, error) {
 		}
 	}
 	if !f.reachable() {
-		return nil, g.awaitServer(t, f)
+		return nil, g.awaitServer(t, f, &r.File.Volume)
 	}
 	r.fetcher = g.fetch(t.Node, f, r.File.Inode)
 	return nil, g.changed.Wait(t)

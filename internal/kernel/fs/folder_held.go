@@ -179,8 +179,8 @@ type holder struct {
 	begun    bool
 	flushes  node.Round
 	question *question
-	// awaited says that a call waits for it.
-	awaited, done bool
+	// awaited says that a call waits for it. It may be done and not answered, if the server has gone.
+	awaited, done, answered bool
 	// unheld are those of its files that the server could not hold.
 	unheld []foldermsg.Unheld
 }
@@ -230,7 +230,7 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	held, answered := h.question.answer.(foldermsg.Held)
-	h.unheld, h.question = held.Unheld, nil
+	h.unheld, h.question, h.answered = held.Unheld, nil, answered
 	for _, name := range h.files {
 		if file := g.files.Get(name); file != nil {
 			file.held = g.isHeldApartFrom(nil, name) && (file.held || answered && f.held[name] > 0 && h.refusal(name) == nil)

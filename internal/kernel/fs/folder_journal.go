@@ -37,10 +37,9 @@ type journal struct {
 	failedThrough uint64
 	// bytes is the size of all that are kept, and inFlight of those between heard and sent.
 	bytes, inFlight int
-	// stalled says that the next change waits for one of a folder that has no server, since stalledAt.
-	stalled   bool
-	stalledAt int64
-	// promised is the last change of a job that was let go while it was stalled. It is kept though the folder has no job and no server.
+	// stalled says that the next change waits for one of a folder that has no server.
+	stalled bool
+	// promised is the last change of a process that has outlived its job. It is kept though the folder has no job and no server.
 	promised uint64
 	awaiting []*nameChange
 	// remade has the new ids of files that a reboot has lost and a later server has made again. Kept changes may have the old ones.

@@ -11,7 +11,7 @@ import (
 
 // When the names that the chip has of a live folder's directory may be used, and how they are asked for.
 //
-// Invariant: while its folder has a server, a job uses a directory only after the answer to a List that was sent after the job
+// Invariant: a job uses a directory only after the answer to a List that was sent after the job
 // was started, and after the server last failed to look at it. Grants say up to which mount that is so, and so a new job recalls nothing.
 //
 // A server tells how the host differs from what it has told. That is enough only while the chip has no names from another folder's.
@@ -33,7 +33,6 @@ type hostDirectory struct {
 	// doubts are the names that the host must be asked about, each since a time of the gateway's clock.
 	doubts  map[string]uint64
 	pending map[string]pendingName
-	looks   map[string][]mountRead // see folder_absence.go
 	news    newsOrder
 	// wholeAt has, by folder, the last question that was answered with all its names.
 	wholeAt map[uint32]uint64
@@ -166,21 +165,22 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 	if d.frozen {
 		return g.changed.Wait(t)
 	}
-	// With no server, or if the host has yet to make the directory, what the chip has must do. catchUp lists it again.
-	makesDo := !f.reachable() || file.seen.ID == foldermsg.FileID{}
+	// If the host has yet to make the directory, the chip has all its names.
+	makesDo := dir.Volume.Offline && !f.reachable() || file.seen.ID == foldermsg.FileID{}
 	if makesDo || d.evicted {
 		g.unpack(n, f, dir.Inode)
 	}
 	if makesDo && d.listed {
-		g.noteListed(f, dir.Inode, dir.Volume.Mount)
-		f.absence.missed = f.absence.missed || !f.reachable()
+		if !dir.Volume.Offline {
+			g.noteListed(f, dir.Inode, dir.Volume.Mount)
+		}
 		return nil
 	}
 	if d.listed && d.checks.covers(&dir.Volume) && (ignoresDoubts || len(d.doubts) == 0) {
 		return nil
 	}
 	if !f.reachable() {
-		return g.awaitServer(t, f)
+		return g.awaitServer(t, f, &dir.Volume)
 	} else if makesDo { // it has no id to ask by
 		return abi.EIO
 	}

@@ -173,10 +173,10 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 		}
 		w.granted = new(followUp)
 		return r.stepLive(t)
-	case err == nil, err == errAbsent && (r.Test || g.folder(w.folder.number) == nil):
+	case err == nil, err == errAbsent && g.folder(w.folder.number) == nil:
 		return r.step(t)
 	case err == errAbsent:
-		if err = g.awaitServer(t, w.folder); err != node.ErrWait && r.Wait {
+		if err = g.awaitServer(t, w.folder, &r.File.Volume); err != node.ErrWait && r.Wait {
 			err = abi.ERESTARTSYS
 		}
 	case err == abi.EAGAIN && r.Test:
@@ -214,9 +214,6 @@ func (r *setLock) lockOnHost(t *node.Task, w *hostLockWait) error {
 	// It counts as soon as a server has it, since the next one may come before the wait has ended, and must take it again.
 	if q := w.locking.question; err == nil || q != nil && q.done && q.err == nil {
 		w.folder.noteLocks(file, after.locks, r.File.Volume.Mount, t.Node.Date())
-		if r.Lock.Type != abi.F_UNLCK {
-			gatewayPart.Of(t.Node).acquit(file, mountRead{r.File.Volume.Mount, t.Node.Date()})
-		}
 	}
 	return err
 }

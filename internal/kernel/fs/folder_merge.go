@@ -1,7 +1,6 @@
 package fs
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -295,7 +294,6 @@ func (g *gateway) isFree(n *node.Node, at hostName) bool {
 // change makes a name stand for what it does on the host, and reports whether that could be decided.
 func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, stat *foldermsg.Stat) bool {
 	var now Entry
-	changedAt := cmp.Or(m.listing.Stat.Ctime, n.Date()) // a directory that has gone has no Stat
 	if stat != nil {
 		name := g.recognise(f, stat)
 		switch {
@@ -312,17 +310,11 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 		case g.isMoving(at.Dir), !g.detachFrom(n, f, at.Dir, name), !m.uproot(n, g, name):
 			return false
 		}
-
-		now, changedAt = g.files.Look(name).entry(name), stat.Ctime
+		now = g.files.Look(name).entry(name)
 	}
 	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
 	if old.exists() {
-		g.blameIfUsed(f, old.Inode, changedAt, true)
-	} else {
-		g.suspect(f, at, at, changedAt)
-	}
-	if old.exists() != now.exists() {
-		g.suspect(f, at, hostName{at.Dir, "."}, changedAt)
+		g.blameIfUsed(f, old.Inode)
 	}
 	story := m.listing.Stories[at.Name]
 	m.noteTransition(n, g, at, old, now, story)

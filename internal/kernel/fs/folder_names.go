@@ -57,10 +57,10 @@ func (c *nameChange) step(t *node.Task) error {
 		}
 	}
 	if !c.done {
-		c.stopAwaiting(t, g.folder(c.volume.Number))
-	}
-	if !c.done {
-		return g.changed.Wait(t)
+		f := g.folder(c.volume.Number)
+		if c.giveUpIfKilled(t, f); !c.done {
+			return g.awaitReturn(t, f, c.volume.Mount)
+		}
 	}
 	if !c.settled {
 		c.settled = true
@@ -81,6 +81,15 @@ func (c *nameChange) step(t *node.Task) error {
 	return c.errno
 }
 
+// giveUpIfKilled is for a change that a lost server may have made. Only the next can tell who has won the name, so no signal but a fatal
+// one ends the wait. The change then counts as made, and is a Problem if the host turns out to have come first. spec/leases is the model.
+func (c *nameChange) giveUpIfKilled(t *node.Task, f *folder) {
+	if j := &f.journal; t.Killed() && !f.reachable() && c.number > j.sent {
+		c.done, j.changes.Get(c.number).message.Awaited = true, false
+		j.awaiting = slices.DeleteFunc(j.awaiting, func(other *nameChange) bool { return other == c })
+	}
+}
+
 func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	n, f, moved := t.Node, g.folder(c.volume.Number), c.entries[0]
 	// A file that is given a name must be whole under it.
@@ -99,10 +108,8 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		return abi.ENOENT
 	} else if g.isBeneath(c.names[1].Dir, moved.Inode) || g.isBeneath(c.names[0].Dir, c.entries[1].Inode) {
 		return abi.EINVAL // the host has moved a directory since the call looked
-	} else if !f.reachable() && f.expectsServer(t) {
-		return g.awaitServer(t, f)
-	} else if !f.reachable() && c.names[0] == (hostName{}) { // the descriptor has gone with its server
-		return abi.ENOENT
+	} else if !f.reachable() {
+		return g.awaitServer(t, f, &c.volume)
 	}
 	entry := &change{
 		message: foldermsg.Change{Op: c.op, Mode: c.mode | moved.Type, Mtime: c.mtime, LinkTarget: moved.Target},
@@ -121,7 +128,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		}
 		target.Fills = f.filledMode(n, Ref{c.volume, c.names[i].Dir})
 	}
-	entry.message.Awaited, entry.message.Stake = f.reachable(), c.stake(f)
+	entry.message.Awaited, entry.message.Stake = true, c.stake()
 	if c.op == foldermsg.Create {
 		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target, shift: f.absence.shift}
 		if moved.isDir() {
@@ -131,9 +138,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	}
 	g.record(n, f, entry)
 	c.countMoving(g, 1)
-	if c.number, c.done = entry.message.Number, !entry.message.Awaited; !c.done {
-		f.journal.awaiting = append(f.journal.awaiting, c)
-	}
+	c.number, f.journal.awaiting = entry.message.Number, append(f.journal.awaiting, c)
 	g.send(n, f)
 	return nil
 }
@@ -153,14 +158,14 @@ func (g *gateway) isHeldApartFrom(f *folder, file node.Name) bool {
 	return slices.ContainsFunc(g.folders, func(other *folder) bool { return other != f && other.held[file] > 0 })
 }
 
-// stake matters if the change comes not to be awaited. A server that lingers is soon replaced, so there a plain open has raced with the host's.
-func (c *nameChange) stake(f *folder) foldermsg.Stake {
+// stake matters if the change comes not to be awaited. A plain open has then raced with the host's.
+func (c *nameChange) stake() foldermsg.Stake {
 	switch {
 	case c.noReplace:
 		return foldermsg.Vacant
 	case c.flags == 0 || c.flags&abi.O_EXCL != 0:
 		return foldermsg.Contested
-	case c.flags&(abi.O_APPEND|abi.O_TRUNC) == abi.O_APPEND, f.lingers && c.flags&(abi.O_CREAT|abi.O_TRUNC) == abi.O_CREAT:
+	case c.flags&(abi.O_APPEND|abi.O_TRUNC) == abi.O_APPEND, c.flags&(abi.O_CREAT|abi.O_TRUNC) == abi.O_CREAT:
 		return foldermsg.Shared
 	}
 	return foldermsg.NoStake
@@ -204,7 +209,6 @@ func (c *nameChange) settle(t *node.Task, g *gateway) {
 		g.files.Delete(c.entries[0].Inode)
 	}
 	if c.errno == abi.ESTALE {
-		noteLook(n, &Ref{c.volume, c.names[0].Dir}, c.names[0].Name) // the call starts again, and goes by what the host has
 		g.doubtPath(n, f, c.names[0])
 		g.doubtPath(n, f, c.names[1])
 		if f.stale++; f.stale > mostStale {

@@ -9,7 +9,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// Invariant: while a live folder has a server, an open of a file or a directory there returns only once that server holds a
+// Invariant: an open of a file or a directory in a live folder returns only once its server holds a
 // descriptor of it. So from then on it is the same file, whatever the host does to its name. spec/opens is the model.
 //
 // A file that the open makes is held from its Create on. Any other costs a round trip to the host, unless it is open already.
@@ -69,11 +69,14 @@ type awaitHeld struct {
 func (r *awaitHeld) Serve(t *node.Task) (any, error) {
 	n, g, name := t.Node, gatewayPart.Of(t.Node), r.File.Inode
 	f := g.folder(r.File.Volume.Number)
-	if f == nil || name == f.top || !f.reachable() || f.held[name] == 0 {
+	if f == nil || name == f.top || f.held[name] == 0 || !f.reachable() && r.File.Volume.Offline {
 		return nil, nil
+	} else if !f.reachable() {
+		r.holder = nil
+		return nil, g.awaitServer(t, f, &r.File.Volume)
 	}
-	if r.holder == nil {
-		if h := f.holds[name]; h == nil || h.done && h.refusal(name) != nil {
+	if r.holder == nil || r.holder.done && !r.holder.answered {
+		if h := f.holds[name]; h == nil || h.done && (!h.answered || h.refusal(name) != nil) {
 			f.hold(n, []node.Name{name})
 		}
 		r.holder = f.holds[name]

@@ -23,7 +23,7 @@ func (r *reserveRoom) Serve(t *node.Task) (any, error) {
 	return nil, r.ask.Do(t, room.File.Volume.Anchor, &room)
 }
 
-// askRoom is reserveRoom at the gateway. It fails if the host has no room. While the folder is out of reach the job goes on without.
+// askRoom is reserveRoom at the gateway. It fails if the host has no room.
 type askRoom struct {
 	File         Ref
 	Offset, Size int64
@@ -43,8 +43,10 @@ func (r *askRoom) Serve(t *node.Task) (any, error) {
 		}
 		r.change = changeRef{f.number, f.journal.last}
 	}
-	if f := g.folder(r.change.folder); g.unanswered(r.change) && f.reachable() && !f.journal.isStuck(t) {
+	if f := g.folder(r.change.folder); g.unanswered(r.change) && f.reachable() {
 		return nil, g.changed.Wait(t)
+	} else if g.unanswered(r.change) {
+		return nil, g.awaitServer(t, f, &r.File.Volume)
 	}
 	if file := g.files.Look(r.File.Inode); file != nil && file.noRoomAt.folder == r.change.folder && file.noRoomAt.number >= r.change.number {
 		return nil, file.noRoom
@@ -68,7 +70,7 @@ func (g *gateway) recordAttributes(n *node.Node, f *folder, file Ref, m folderms
 // It reports false while the file has no path.
 func (g *gateway) joinSync(n *node.Node, f *folder, file Ref) bool {
 	record := g.files.Look(file.Inode)
-	if record == nil || record.released || record.removed || !f.reachable() {
+	if record == nil || record.released || record.removed {
 		return true
 	}
 	if last := record.lastChange; last.folder == f.number && last.number > f.journal.synced && f.journal.changes.Look(last.number).message.Op.IsOfBytes() {

@@ -22,7 +22,7 @@ func init() { codec.Register(readInbox{}, (*fromServer)(nil)) }
 // IsFolderServer reports whether an attachment is that of a folder's server, given what it has just sent, if anything.
 func IsFolderServer(n *node.Node, peer machine.Peer, m any) bool {
 	switch m.(type) {
-	case foldermsg.Serve, foldermsg.ChooseAccount, foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart, foldermsg.GetUses:
+	case foldermsg.Serve, foldermsg.ChooseAccount, foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart:
 		return true
 	}
 	_, is := serversPart.Of(n).folders[peer]
@@ -73,7 +73,7 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 	case foldermsg.GetBacklog:
 		g.tellBacklog(n, peer, m.Folder)
 		return
-	case foldermsg.ListBacklogs, foldermsg.GetPart, foldermsg.GetUses:
+	case foldermsg.ListBacklogs, foldermsg.GetPart:
 		n.Spawn(exportQuery(peer, m))
 		return
 	case foldermsg.Serve:
@@ -146,6 +146,9 @@ func (r *fromServer) Serve(t *node.Task) (any, error) {
 	}
 	if f.servers[0] != r.peer {
 		return nil, nil
+	}
+	if f.reachable() {
+		f.unblock(n, 0)
 	}
 	return nil, r.act(t, g, f)
 }
@@ -276,17 +279,13 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 	f.servers = slices.DeleteFunc(f.servers, func(other machine.Peer) bool { return other == peer })
 	if served {
 		g.loseLocks(f)
-		f.leftAt = n.Now()
 		j := &f.journal
 		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
 		f.batch, f.restless = nil, nil
 		for _, q := range f.questions {
 			q.sent = false
 		}
-		if f.absence.catchingUp == 0 {
-			f.absence.since = n.Date()
-		}
-		g.goOnAlone(f)
+		g.loseReach(n, f)
 		g.releaseRemoved(n, f)
 		if len(f.servers) > 0 {
 			g.beginTerm(n, f)
@@ -312,8 +311,10 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 // reachable reports whether what is sent to the folder's server now can expect an answer.
 func (f *folder) reachable() bool { return len(f.servers) > 0 && !f.journal.stalled }
 
-// goOnAlone ends the questions that have not been sent, since they will not be for now.
-func (g *gateway) goOnAlone(f *folder) {
+// loseReach ends the trust in a folder, and the questions that have not been sent, since they will not be for now.
+func (g *gateway) loseReach(n *node.Node, f *folder) {
+	f.leftAt = n.Now()
+	f.endTrust(n)
 	f.absence.missed = f.absence.missed || len(f.directories) > 0
 	f.questions = slices.DeleteFunc(f.questions, func(q *question) bool {
 		if !q.sent {
@@ -322,17 +323,6 @@ func (g *gateway) goOnAlone(f *folder) {
 		return !q.sent
 	})
 	g.changed.WakeAll()
-}
-
-// awaitServer is for a task that has met errAbsent, and cannot go on without a server. It returns ErrWait, unless there is
-// none and the task has been interrupted.
-func (g *gateway) awaitServer(t *node.Task, f *folder) error {
-	if f.reachable() {
-		t.Wake()
-	} else if t.Interrupted() {
-		return abi.ERESTARTNOINTR
-	}
-	return g.changed.Wait(t)
 }
 
 // A question is a List, a Fetch, a Lock or a Check.
@@ -345,6 +335,7 @@ type question struct {
 	// after is the last change that goes before it, and lastMount the last mount that was made before it.
 	after     uint64
 	lastMount uint32
+	askedAt   int64
 
 	sent, done bool
 	answer     any
@@ -357,7 +348,7 @@ func (g *gateway) ask(n *node.Node, f *folder, subject node.Name, build func(num
 		return &question{done: true, err: errAbsent}
 	}
 	g.clock++
-	q := &question{number: g.clock, message: build(g.clock), subject: subject, after: f.journal.last, lastMount: g.lastNumber}
+	q := &question{number: g.clock, message: build(g.clock), subject: subject, after: f.journal.last, lastMount: g.lastNumber, askedAt: n.Now()}
 	f.questions = append(f.questions, q)
 	if m, holds := q.message.(foldermsg.Hold); holds && !m.Relocked {
 		g.sendSoon(n, f, 0)
@@ -390,6 +381,7 @@ func (f *folder) answer(number uint64, errno abi.Errno, answer any) {
 		return
 	}
 	f.questions = slices.DeleteFunc(f.questions, func(other *question) bool { return other == q })
+	f.noteAnswer(q)
 	if q.done, q.answer = true, answer; errno != 0 {
 		q.err = errno
 	}
@@ -430,11 +422,11 @@ func (g *gateway) send(n *node.Node, f *folder) {
 		n.TellClient(f.servers[0], g.nextChange(f))
 	}
 	f.askSync(n, 0)
-	if !j.stalled {
-		j.stalledAt = n.Now()
-	}
+	wasStalled := j.stalled
 	if j.stalled = g.waitsForAbsent(f); j.stalled {
-		g.goOnAlone(f)
+		if !wasStalled {
+			g.loseReach(n, f)
+		}
 	} else if f.absence.missed {
 		g.beginCatchingUp(n, f)
 	}

@@ -56,7 +56,7 @@ func (w *listWait) stepSparse(t *node.Task, f *folder, at place) error {
 		return err
 	}
 	file := g.files.Look(at.Dir.Inode)
-	if file == nil || !g.isBeneath(at.Dir.Inode, f.top) || file.seen.ID == (foldermsg.FileID{}) || !f.reachable() && file.directory.listed {
+	if file == nil || !g.isBeneath(at.Dir.Inode, f.top) || file.seen.ID == (foldermsg.FileID{}) {
 		return w.step(t, at.Dir, false)
 	}
 	f.users.Add(t.From)
@@ -69,7 +69,7 @@ func (w *listWait) stepSparse(t *node.Task, f *folder, at place) error {
 	if err := w.refusalByName(at.Dir.Inode); err != nil {
 		return err
 	} else if !f.reachable() {
-		return g.awaitServer(t, f)
+		return g.awaitServer(t, f, &at.Dir.Volume)
 	}
 	d := g.files.Get(at.Dir.Inode).directory
 	if d.vouched[at.Name] != 0 {

@@ -2,7 +2,6 @@ package fs
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -25,7 +24,7 @@ type Depth uint8
 const (
 	// Visible changes can be seen by the host's programs. If the folder has no server, that is waited for while the volume is mounted.
 	Visible Depth = iota
-	// Durable ones are on the host's disk. While there is no server, it only means that they are saved on the chip.
+	// Durable ones are on the host's disk. Only a guest's call waits for a server for that.
 	Durable
 	// Final is Durable, but waits for a server as Visible does, and for what that finds has been missed.
 	Final
@@ -48,6 +47,18 @@ func SyncFolders(t *node.Task, round *node.Round, volumes []Volume, depth Depth)
 		all.Borrowed = append(all.Borrowed, report.Borrowed...)
 	}
 	return all, nil
+}
+
+// SyncForGuest is SyncFolders, to Durable, for a guest's call. It can be interrupted.
+func SyncForGuest(t *node.Task, round *node.Round, volumes []Volume) error {
+	TellOpenFiles(t.Node)
+	for _, v := range volumes[round.Len():] {
+		round.Ask(t, v.Anchor, &syncFolder{Volume: v, Depth: Durable, ForGuest: true})
+	}
+	if err := round.Wait(); err != nil {
+		return err
+	}
+	return firstError(round)
 }
 
 // WritableFolders lists the live folders that a process can change.
@@ -97,15 +108,15 @@ type syncFolder struct {
 	Depth  Depth
 	// File, if it is set, makes it fail if the host has refused bytes that the volume's job wrote there.
 	File node.Name
-	// Visiting is as in SyncVisited. ForGuest makes Durable wait for a server that is expected, and fail if the host's disk has.
-	Visiting, ForGuest bool
+	// Visiting is as in SyncVisited. ForGuest makes Durable wait for a server, and fail if the host's disk has.
+	// Written says that the call cannot start again, so that only a fatal signal ends the wait.
+	Visiting, ForGuest, Written bool
 
 	folder    *folder
 	gathering gathering
 	gathered  bool
 	holders   []*holder
 	through   uint64
-	reads     node.Round
 }
 
 func (r *syncFolder) Serve(t *node.Task) (any, error) {
@@ -151,23 +162,16 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	switch {
 	case r.ForGuest && !done && j.synced < j.failedThrough:
 		return nil, j.failure
-	case r.ForGuest && !done && !f.reachable() && f.expectsServer(t):
-		return nil, g.awaitServer(t, f)
+	case r.ForGuest && !done && !f.reachable() && r.Written && !t.Killed():
+		return nil, g.awaitReturn(t, f, r.Volume.Mount)
+	case r.ForGuest && !done && !f.reachable():
+		return nil, g.awaitServer(t, f, &r.Volume)
 	case r.Depth == Durable && report != nil && (done || !f.reachable()):
 		return FolderReport{Problems: slices.Clone(report.Problems)}, nil
-	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && (done || j.isStuck(t)):
+	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && done:
 		return nil, nil
-	case j.isStuck(t):
-		if !done {
-			j.promised = r.through
-			g.report(r.Volume.Mount, fmt.Sprintf("the job's changes to %s wait for those of another job there, which has no client: "+
-				"attach to that (see `rookery jobs`), and then run any job in this folder", f.path), "")
-		}
 	case !done || !f.reachable() || f.absence.catchingUp > 0:
 		return nil, g.changed.Wait(t)
-	}
-	if err := g.judgeSuspects(t, f, r.Volume.Mount, &r.reads); err != nil {
-		return nil, err
 	}
 	return FolderReport{slices.Clone(report.Problems), slices.Clone(report.Notes), slices.Clone(report.Borrowed)}, nil
 }
@@ -208,8 +212,8 @@ func (f *regular) syncWrite(t *node.Task, c *caps.Call) error {
 	if c.State == nil {
 		c.State = new(SyncFile)
 	}
-	err := c.State.(*SyncFile).ask.Do(t, v.Anchor, &syncFolder{Volume: v, Depth: Durable, ForGuest: true, File: f.opened.Inode})
-	if err == abi.ERESTARTNOINTR { // the write must not be made twice
+	err := c.State.(*SyncFile).ask.Do(t, v.Anchor, &syncFolder{Volume: v, Depth: Durable, ForGuest: true, Written: true, File: f.opened.Inode})
+	if err == abi.ERESTARTNOINTR { // its process is ending
 		return abi.EIO
 	}
 	return err
@@ -229,8 +233,8 @@ type checkFolder struct {
 	Folder uint32
 	// Mount, unless it is 0, is the one on whose behalf a server is waited for.
 	Mount uint32
-	// Visiting makes it answer with deserted, if the folder is.
-	Visiting bool
+	// Visiting makes it answer with deserted, if the folder is. Copying does so too for a server that has been away for long.
+	Visiting, Copying bool
 
 	folder *folder
 	check  hostCheck
@@ -241,12 +245,12 @@ func (r *checkFolder) Serve(t *node.Task) (any, error) {
 		return nil, abi.ENOENT
 	}
 	checked, err := r.check.step(t, r.folder)
-	if err == errAbsent && r.Visiting && r.folder.isDeserted() {
+	if err == errAbsent && r.Visiting && (r.folder.isDeserted() || r.Copying && r.folder.isLongAway(t)) {
 		return deserted{}, nil
 	}
-	if g := gatewayPart.Of(t.Node); err == errAbsent && g.mounts[r.Mount] != nil && !r.folder.journal.isStuck(t) {
+	if g := gatewayPart.Of(t.Node); err == errAbsent && g.mounts[r.Mount] != nil {
 		r.check = hostCheck{gathering: r.check.gathering}
-		return nil, g.awaitServer(t, r.folder)
+		return nil, g.awaitServer(t, r.folder, &Volume{Mount: r.Mount})
 	} else if err == errAbsent {
 		return foldermsg.Checked{Space: r.folder.space}, nil
 	}
@@ -329,7 +333,7 @@ func inOrder[T any](byInode map[node.Name]T) (all []T) {
 
 // addHostUsage fills in the counts of a live folder, which are the host's.
 func addHostUsage(t *node.Task, ask *node.Ask, v Volume, st *abi.Statfs) error {
-	checked, err := node.Do[foldermsg.Checked](t, ask, v.Anchor, &checkFolder{Folder: v.Number})
+	checked, err := node.Do[foldermsg.Checked](t, ask, v.Anchor, &checkFolder{Folder: v.Number, Mount: v.Mount})
 	space := checked.Space
 	st.Blocks, st.Free, st.Available = space.Size/abi.BlockSize, space.Free/abi.BlockSize, space.Available/abi.BlockSize
 	if st.Files, st.FreeFiles = space.Files, space.FreeFiles; v.ReadOnly {

@@ -88,7 +88,7 @@ func (f *folder) tellLimits(n *node.Node, told []string) {
 	}
 }
 
-// askMode goes before a chmod that some Limits may forbid. With no server it succeeds, and the next may give a Problem.
+// askMode goes before a chmod that some Limits may forbid.
 type askMode struct {
 	File Ref
 	Mode uint32
@@ -110,7 +110,7 @@ func (r *askMode) Serve(t *node.Task) (any, error) {
 	if refusal, _ := answer.(string); refusal != "" {
 		g.report(r.File.Volume.Mount, "", refusal)
 		return nil, abi.EPERM
-	} else if err == node.ErrWait {
+	} else if err == node.ErrWait || err == abi.ERESTARTNOINTR {
 		return nil, err
 	}
 	return nil, nil

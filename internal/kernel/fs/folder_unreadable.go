@@ -45,7 +45,7 @@ func (w *listWait) stepFor(t *node.Task, at place) error {
 	case asked && !inDoubt:
 		return nil
 	case !f.reachable():
-		return g.awaitServer(t, f)
+		return g.awaitServer(t, f, &at.Dir.Volume)
 	case !asked:
 		w.asked = append(w.asked, name)
 		g.doubt(t.Node, f, name)

@@ -1,11 +1,16 @@
 package fs
 
 import (
+	"slices"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
 // A job that visits another's folders brings no server. So its barriers wait for one that is being restarted, but not for a client that has left.
+//
+// Its calls wait as the job's do, unless it is a copy. That gets an Offline view: it can read what the chip has, which takes in every
+// change that the job was told is made, and gets EHOSTDOWN for the rest. So nothing is lost with a folder that never returns.
 
 func init() { codec.Register(deserted{}) }
 
@@ -14,26 +19,56 @@ type deserted struct{}
 // isDeserted reports whether only a new client can bring the folder back.
 func (f *folder) isDeserted() bool { return len(f.servers) == 0 && !f.lingers }
 
-// CheckVisited is CheckFolders for a visitor. The chip is not current if a folder is deserted.
-func CheckVisited(t *node.Task, round *node.Round, volumes []Volume) (current bool, _ error) {
-	for _, v := range volumes[round.Len():] {
-		round.Ask(t, v.Anchor, &checkFolder{Folder: v.Number, Mount: v.Mount, Visiting: true})
+// copyPatience is how long a copy waits for a server that is expected.
+const copyPatience = 10 * node.Second
+
+// isLongAway is for a folder that is not reachable. It has the task woken when the answer changes.
+func (f *folder) isLongAway(t *node.Task) bool {
+	if t.Node.Now() >= f.leftAt+copyPatience {
+		return true
 	}
-	return awaitVisit(round)
+	_ = t.WakeAt(f.leftAt + copyPatience)
+	return false
 }
 
-// awaitVisit reports whether no folder was deserted.
-func awaitVisit(round *node.Round) (bool, error) {
-	if err := round.Wait(); err != nil {
-		return false, err
+// CheckVisited is CheckFolders for a visitor. It returns the folders that it has given up on.
+func CheckVisited(t *node.Task, round *node.Round, volumes []Volume, copying bool) (away []Volume, _ error) {
+	for _, v := range volumes[round.Len():] {
+		round.Ask(t, v.Anchor, &checkFolder{Folder: v.Number, Mount: v.Mount, Visiting: true, Copying: copying})
 	}
-	for i := range round.Len() {
-		answer, _ := round.Answer(i)
-		if _, is := answer.(deserted); is {
-			return false, nil
+	return awaitVisit(round, volumes)
+}
+
+// WithOffline returns a job's view, with some of its folders Offline and read-only.
+func WithOffline(ctx Context, folders []Volume) Context {
+	cutOff := func(v *Volume) {
+		if slices.Contains(folders, *v) {
+			v.Offline, v.ReadOnly = true, true
 		}
 	}
-	return true, nil
+	table := *ctx.Mounts
+	table.List = slices.Clone(table.List)
+	for i := range table.List {
+		cutOff(&table.List[i].Dir.Volume)
+		cutOff(&table.List[i].Top.Volume)
+	}
+	cutOff(&ctx.Job)
+	cutOff(&ctx.Cwd.Volume)
+	ctx.Mounts = &table
+	return ctx
+}
+
+// awaitVisit returns the folders that were deserted.
+func awaitVisit(round *node.Round, volumes []Volume) (away []Volume, _ error) {
+	if err := round.Wait(); err != nil {
+		return nil, err
+	}
+	for i := range round.Len() {
+		if answer, _ := round.Answer(i); answer == any(deserted{}) {
+			away = append(away, volumes[i])
+		}
+	}
+	return away, nil
 }
 
 // SyncVisited is SyncFolders, to Visible, for a visitor. Changes to a deserted folder get as far as its journal.
@@ -42,5 +77,6 @@ func SyncVisited(t *node.Task, round *node.Round, volumes []Volume) (shown bool,
 	for _, v := range volumes[round.Len():] {
 		round.Ask(t, v.Anchor, &syncFolder{Volume: v, Depth: Visible, Visiting: true})
 	}
-	return awaitVisit(round)
+	away, err := awaitVisit(round, volumes)
+	return err == nil && away == nil, err
 }

@@ -54,7 +54,18 @@ func handleOf(d *caps.Description) *handle {
 	return nil
 }
 
+// awaitTrust lets a call through that has begun already, or that is a later part of a long one.
+func (h *handle) awaitTrust(t *node.Task, c *caps.Call) error {
+	if h.opened.Volume.Kind != Live || c.Ask.Begun() || c.Series.Later {
+		return nil
+	}
+	return awaitTrust(t, &h.opened.Volume)
+}
+
 func (h *handle) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
+	if err := h.awaitTrust(t, c); err != nil {
+		return abi.Stat{}, err
+	}
 	if c.ForCopy && h.opened.Type == abi.S_IFREG {
 		a, err := part.Of(t.Node).acquire(t, &c.Ask, h.opened.Node, wantAsForRead)
 		return a.stat(h.opened.Ref), err
@@ -143,6 +154,9 @@ func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 
 func (e *EditOpen) applyTo(t *node.Task, file *opened) (any, error) {
 	if !e.ask.Begun() && file.Volume.writable() {
+		if err := awaitTrust(t, &file.Volume); err != nil {
+			return nil, err
+		}
 		if readOnly, err := file.restricted(t, abi.MS_RDONLY); readOnly || err != nil {
 			return nil, cmp.Or[error](err, abi.EROFS)
 		}

@@ -41,8 +41,8 @@ type List struct {
 	// Hold has an answer with any record come with a hold, which the caller must end with caps.Release.
 	Hold bool
 
-	query   Query
-	waiting bool
+	query            Query
+	trusted, waiting bool
 }
 
 // Apply implements caps.Operation.
@@ -53,6 +53,12 @@ func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EBADF
 	case !ok:
 		return nil, abi.ENOTDIR
+	}
+	if !op.trusted {
+		if err := awaitTrust(t, &l.opened.Volume); err != nil {
+			return nil, err
+		}
+		op.trusted = true
 	}
 	if err := d.Position.Lock(t); err != nil {
 		return nil, err
@@ -137,7 +143,6 @@ func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error)
 	case !op.waiting && dir.Volume.checkIndex(n) != nil:
 		err = abi.EIO
 	case dir.Volume.writable():
-		noteLook(n, &dir, ".")
 		p, err = s.listWritable(t, &op.query.Round, dir, after)
 	case dir.Volume.computed():
 		op.query.Job = l.context.Job

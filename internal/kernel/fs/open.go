@@ -279,7 +279,6 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 	file := p.newRegular()
 	if noteOpen(n, &p.found.Ref); p.found.Volume.Kind == Live && wanted(flags).needsBytes() {
 		file.unread = true
-		noteLook(n, &p.dir, p.name) // O_CREAT has not
 	}
 	return p.ticket(n, file.begin(n, kind), flags), nil
 }

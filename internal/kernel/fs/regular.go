@@ -47,6 +47,9 @@ func unnamed(file Ref) *regular {
 }
 
 func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if err := f.awaitTrust(t, c); err != nil {
+		return nil, err
+	}
 	data, err := part.Of(t.Node).read(t, c, f.opened.Node, size)
 	f.noteFirstRead(t.Node, err)
 	return data, err
@@ -54,7 +57,7 @@ func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 
 // Peek implements caps.Peeker, for a few bytes of a file that is homed here.
 func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
-	if f.opened.Inode.Home != n.ID || !f.opened.Volume.writable() || f.unread {
+	if f.opened.Inode.Home != n.ID || !f.opened.Volume.writable() || f.unread || !isTrusted(n, &f.opened.Volume) {
 		return nil, false
 	}
 	in := part.Of(n).inodes.Look(f.opened.Inode)
@@ -151,6 +154,9 @@ func (s *state) readHere(t *node.Task, a *Attributes, in *inode, offset int64, s
 }
 
 func (f *regular) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	if err := f.awaitTrust(t, c); err != nil {
+		return 0, err
+	}
 	var w *write
 	if !c.Ask.Begun() {
 		w = &write{Offset: c.Offset, Append: c.Flags&abi.O_APPEND != 0, Data: data, Limit: c.Limit, Series: c.Series, By: c.Caller.Credentials}
@@ -170,6 +176,9 @@ func (f *regular) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 }
 
 func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
+	if err := f.awaitTrust(t, c); err != nil {
+		return 0, err
+	}
 	a, err := part.Of(t.Node).attributesOf(t, &c.Ask, f.opened.Node)
 	return a.Size, err
 }
@@ -178,6 +187,9 @@ func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
 // once for all kernels. Any other mapping must follow later writes and truncates.
 func (f *regular) Map(t *node.Task, c *caps.Call) (_ vm.Source, err error) {
 	defer func() { f.noteFirstRead(t.Node, err) }()
+	if err := f.awaitTrust(t, c); err != nil {
+		return vm.Source{}, err
+	}
 	if !c.Ask.Begun() {
 		noExec, err := f.opened.restricted(t, abi.MS_NOEXEC)
 		if err != nil {

@@ -67,6 +67,7 @@ type Path struct {
 	rewrites bool // the call may change the bytes or the size of what it finds
 	restarts uint16
 	refusal  abi.Errno
+	trusted  uint32 // the last mount of a live folder that it has come into
 
 	finder finder
 	// What the call remembers once the walk is over.
@@ -267,8 +268,9 @@ func (p *Path) tooLong() bool { return len(p.name) > abi.NAME_MAX }
 // parent walks until only the last name is left, or a link has led straight to the end.
 func (p *Path) parent(t *node.Task) error {
 	for {
-		var err error
+		err := p.awaitTrust(t)
 		switch {
+		case err != nil:
 		case p.stage == atStart:
 			err = p.start(t)
 		case p.stage == atLink:
@@ -294,6 +296,24 @@ func (p *Path) parent(t *node.Task) error {
 			return err
 		}
 	}
+}
+
+// awaitTrust waits once for each live folder that the walk comes into.
+func (p *Path) awaitTrust(t *node.Task) error {
+	v := &p.dir.Volume
+	if p.stage == atEnd {
+		v = &p.found.Volume
+	} else if p.stage != atName {
+		return nil
+	}
+	if v.Kind != Live || v.Mount == p.trusted {
+		return nil
+	}
+	err := awaitTrust(t, v)
+	if err == nil {
+		p.trusted = v.Mount
+	}
+	return err
 }
 
 // find walks to the end.
@@ -348,9 +368,6 @@ func (p *Path) pass(t *node.Task, follow bool, w want) error {
 	}
 	if err != nil {
 		return err
-	}
-	if found.Type != abi.S_IFDIR {
-		noteLook(t.Node, &p.dir, p.name)
 	}
 	if found.Type == 0 {
 		p.tellIfDangling(t.Node)

@@ -7,7 +7,6 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/debug"
-	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -166,7 +165,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Problems: c.problems, Borrowed: j.borrowed, Mounts: fs.MountNumbers(j.folders),
+		Problems: c.problems, Borrowed: j.borrowed,
 	})
 	if !j.start.Lasting {
 		j.discard(n, 0)

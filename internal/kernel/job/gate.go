@@ -20,10 +20,9 @@ func (j *job) checkFolders(t *node.Task, round *node.Round) error {
 	if j.outer == nil {
 		return fs.CheckFolders(t, round, j.folders)
 	}
-	current, err := fs.CheckVisited(t, round, j.folders)
-	const note = "the job's folders are out of reach until `rookery attach`, so this had only what the chip has of them"
-	if err == nil && !current {
-		j.notes.addOnce(note)
+	away, err := fs.CheckVisited(t, round, j.folders, false)
+	if away != nil {
+		j.notes.addOnce("the job's folders are out of reach until `rookery attach`, and whatever uses them waits")
 	}
 	return err
 }

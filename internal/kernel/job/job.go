@@ -154,7 +154,7 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 	n := t.Node
 	switch j.stage {
 	case launching:
-		if j.root, j.refusal, err = j.launch.step(t, j); j.refusal != nil {
+		if j.root, j.refusal, err = j.launch.stepUnlessStopped(t, j); j.refusal != nil {
 			j.discarded, j.exitTime = true, n.Now()
 			return finished, nil
 		} else if err == nil {

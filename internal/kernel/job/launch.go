@@ -28,6 +28,7 @@ type launch struct {
 	release   node.Ask
 	folder    node.Round
 	openedFor string // the mount point of the last named volume
+	caughtUp  bool   // a copy has its view
 	mounting  fs.Mounting
 	chdir     fs.Chdir
 	search    fs.FolderSearch
@@ -36,6 +37,26 @@ type launch struct {
 	untried   []string
 	spawn     proc.Spawn
 	refusal   *message.Refused // the best reason so far
+}
+
+// stepUnlessStopped is step, which it cuts short for a job that is stopped while it waits for a folder.
+func (l *launch) stepUnlessStopped(t *node.Task, j *job) (*proc.Root, *message.Refused, error) {
+	root, refusal, err := l.step(t, j)
+	switch {
+	case err == node.ErrWait:
+		if j.stopping != nil && fs.AwaitedFolders(t, j.folders) {
+			t.Kill()
+		}
+	case t.Killed() && root == nil:
+		refusal = &message.Refused{Status: message.Failure, Reason: "the job was stopped while it waited for the server of a folder"}
+		if j.exited.TimedOut {
+			refusal.Status = message.TimedOut
+		}
+		fallthrough
+	default:
+		t.Resume()
+	}
+	return root, refusal, err
 }
 
 // step returns the process, or why there is none, or ErrWait.

@@ -20,7 +20,7 @@ type follower struct {
 	until   [message.Streams]int64
 	credit  int
 
-	gone, toldBlocked bool
+	gone, toldBlocked, toldOfServer bool
 	// These bring the job's last changes to the host, before the follower says that it has ended.
 	show, save    node.Round
 	patience      grace
@@ -78,6 +78,10 @@ func (f *follower) step(t *node.Task) error {
 		if j.isBlocked(t.Node) && !f.toldBlocked {
 			f.toldBlocked = true
 			t.Node.TellClient(f.peer, message.LogBlocked{})
+		}
+		if fs.AwaitedFolders(t, j.folders) && !f.toldOfServer {
+			f.toldOfServer = true
+			t.Node.TellClient(f.peer, message.LogBlocked{Server: true})
 		}
 		return node.ErrWait
 	case f.follows && j.unsettled && !j.discarded:

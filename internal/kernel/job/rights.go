@@ -80,7 +80,7 @@ func (s *state) permit(n *node.Node, from machine.Peer, user string, m any) (any
 		return m, nil
 	case message.Data, message.End, message.Credit, message.Size, message.Signal, message.Stop: // of a client that has lost its job, and may ask again
 		return nil, nil
-	case foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart, foldermsg.GetUses: // which name any folder
+	case foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart: // which name any folder
 		return nil, errNotAdministrator
 	}
 	if fs.IsFolderServer(n, from, nil) {

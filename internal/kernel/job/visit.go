@@ -74,7 +74,18 @@ func (l *launch) catchUp(t *node.Task, j *job) error {
 	if j.stopping != nil { // it may be waiting for a server
 		l.folder.Interrupt(t)
 	}
-	return j.checkFolders(t, &l.folder)
+	if !j.start.Copies {
+		return j.checkFolders(t, &l.folder)
+	} else if l.caughtUp {
+		return nil
+	}
+	away, err := fs.CheckVisited(t, &l.folder, j.folders, true)
+	if l.caughtUp = err == nil; away != nil {
+		j.notes.addOnce("the job's folders are out of reach, so this had only what the chip has of them, and could not change them")
+		j.view = fs.WithOffline(j.view, away)
+		j.folders = slices.DeleteFunc(slices.Clone(j.folders), func(v fs.Volume) bool { return slices.Contains(away, v) })
+	}
+	return err
 }
 
 // leave is for a visitor that has no more use for the files. It may be called again.

@@ -108,7 +108,9 @@ func (t *Task) ask(to ID, r Request) *question {
 	if to != n.ID {
 		t.Crossed, t.Asked = true, to
 	}
-	n.pose(to, name, r, t.interrupted)
+	if n.pose(to, name, r, t.interrupted); t.killed {
+		n.interrupt(q)
+	}
 	return q
 }
 

@@ -55,7 +55,7 @@ const (
 	kindRequest        // flag: already interrupted
 	kindAnswer         // flag: had to wait for a kernel
 	kindRefusal        // an answer that is an error
-	kindInterrupt      // no body
+	kindInterrupt      // no body. flag: killed
 	kindPiece          // no header: see sendInPieces
 	kindSqueezed       // no header: see squeeze
 	kindDelta          // no header: see TellInSeries. flag: the series has ended
@@ -152,8 +152,16 @@ func (n *Node) interrupt(q *question) {
 		return // a grant always comes
 	}
 	if q.to != n.ID {
-		n.send(q.to, header{kind: kindInterrupt, question: name}, nil, nil)
+		n.send(q.to, header{kindInterrupt, q.task.killed, name}, nil, nil)
 	} else if t := n.serving[name]; t != nil {
+		t.interruptOrKill(q.task.killed)
+	}
+}
+
+func (t *Task) interruptOrKill(kill bool) {
+	if kill {
+		t.Kill()
+	} else {
 		t.Interrupt()
 	}
 }
@@ -300,7 +308,7 @@ func (n *Node) dispatch(from ID, h header, body any) {
 		n.settle(h.question.Serial, nil, body.(error), h.flag).Wake()
 	case kindInterrupt:
 		if t := n.serving[h.question]; t != nil {
-			t.Interrupt()
+			t.interruptOrKill(h.flag)
 		}
 	}
 }

@@ -41,6 +41,7 @@ type Task struct {
 	turn        uint32  // counts steps, so that a Queue can tell a stale entry
 	woken       bool
 	interrupted bool
+	killed      bool
 	listed      bool // in Node.serving
 	probing     bool // see Probe
 	byDate      bool // its alarm stands for a date
@@ -122,7 +123,7 @@ func (t *Task) step() {
 
 func (t *Task) finish(answer any, err error) {
 	n, request := t.Node, t.request
-	t.request, t.interrupted = nil, false
+	t.request, t.interrupted, t.killed = nil, false, false
 	t.turn++
 	t.clearAlarm()
 	t.passOnAftermath()
@@ -171,8 +172,26 @@ func (t *Task) Interrupt() {
 	t.Wake()
 }
 
+// Kill is Interrupt for a task whose answer nobody is going to see. It also ends the waits of requests that cannot start again.
+func (t *Task) Kill() {
+	if t.request == nil || t.killed {
+		return
+	}
+	t.interrupted, t.killed = true, true
+	for _, q := range t.open {
+		t.Node.interrupt(q)
+	}
+	t.Wake()
+}
+
+// Killed reports whether Kill was called.
+func (t *Task) Killed() bool { return t.killed }
+
+// EndKill leaves the task only interrupted, for the work that follows a call.
+func (t *Task) EndKill() { t.killed = false }
+
 // Resume takes Interrupt back, so that the task may wait again. It must have no request unanswered.
-func (t *Task) Resume() { t.interrupted = false }
+func (t *Task) Resume() { t.interrupted, t.killed = false, false }
 
 // Interrupted reports whether Interrupt was called.
 func (t *Task) Interrupted() bool { return t.interrupted }

@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"math/bits"
 	"slices"
 
 	"rookery/internal/abi"
@@ -245,13 +246,26 @@ func (t *Thread) Gone() bool { return t.gone }
 // poke makes the thread look at its signals and its process's group state, and cuts a wait short for that.
 func (t *Thread) poke() {
 	t.Attention = true
-	t.Task.Interrupt()
-	// A task is interrupted only once in a trap. That does for a call, but not for the waits on the way back from one.
-	if w, ok := t.Task.Request().(Waiter); ok {
+	w, waits := t.Task.Request().(Waiter)
+	if waits {
 		if _, inCall := w.Awaited(); !inCall {
-			t.Task.Wake()
+			t.Task.Wake() // a task is interrupted only once in a trap, which does not do for the waits on the way back from a call
+		} else if t.isFated() {
+			t.Task.Kill()
 		}
 	}
+	t.Task.Interrupt()
+}
+
+// isFated reports whether the thread is known to end before its next instruction.
+func (t *Thread) isFated() bool {
+	a, due := t.Process.attributes, (t.signals.set|t.Process.groupState.Pending)&^(t.Mask|harmless|stoppers)
+	for ; due != 0 && a != nil && t.Trace == nil; due &= due - 1 {
+		if a.Action(abi.Signal(bits.TrailingZeros64(uint64(due))+1)).Handler == abi.SIG_DFL {
+			return true
+		}
+	}
+	return t.doomed()
 }
 
 // MayRunOn reports whether the thread's affinity and needs allow a kernel.

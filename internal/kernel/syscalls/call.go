@@ -110,6 +110,7 @@ func (c *Call) Step() (uint64, error) {
 		if c.walked {
 			fs.EndCall(c.Task)
 		}
+		c.Task.EndKill()
 		c.bill.Refund(c.Node)
 		c.countTransfer(row, result, err)
 	}

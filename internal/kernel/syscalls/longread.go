@@ -16,7 +16,7 @@ type longRead struct {
 
 // readSeries is the Series of the next chunk of a read.
 func (x *transfer) readSeries(c *Call) (series caps.Series) {
-	if x.at.Explicit && !x.reading.holdsOffset {
+	if series.Later = x.done > 0; x.at.Explicit && !x.reading.holdsOffset {
 		return series
 	}
 	if x.room == caps.MaxTransfer {

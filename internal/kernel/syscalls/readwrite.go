@@ -295,6 +295,7 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 		}
 	}
 	write := &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, Limit: x.limit, MayBreak: true, Continues: x.done > 0, Vector: x.vector}
+	write.Series.Later = x.done > 0
 	write.Faults = len(x.data) < caps.MaxTransfer && len(x.left) > 0
 	if len(x.data) == caps.MaxTransfer && x.cap.Rights.Has(caps.MayMap) {
 		write.Series.Rest = x.left.size(abi.MAX_RW_COUNT)

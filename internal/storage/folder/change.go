@@ -222,9 +222,6 @@ func (s *server) noteOwn(at event, now status, known bool) {
 		return
 	}
 	s.remember(d, at.name, s.summarize(now))
-	if s.config.Ahead && now.isRegular() { // the chip need not keep what it has written
-		d.noteUnfetched(at.name)
-	}
 	if !known {
 		s.doubt(d, at.name)
 		s.watcher.suspect(at)

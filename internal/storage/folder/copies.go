@@ -21,9 +21,8 @@ type Contents interface {
 	PutOpen(fill func(put func(*os.File) (image.Entry, error)) error) error
 	// Has reports whether what was put is still there.
 	Has(image.Hash) bool
-	// OpenCopy and StampsFile are as in store.Store.
+	// OpenCopy is as in store.Store.
 	OpenCopy(image.Hash) (*os.File, error)
-	StampsFile(folder string) string
 	// Secure returns when files that have been put are as safe as the chip's logs.
 	Secure(context.Context, []image.Entry) error
 	// PutSecure is PutOpen and Secure for one file, and may be faster.
@@ -291,7 +290,6 @@ func (s *server) copyIn(readings []*reading) error {
 	if len(due) == 0 {
 		return nil
 	}
-	s.filesRead += len(due)
 	return s.config.Contents.PutOpen(func(put func(*os.File) (image.Entry, error)) error {
 		return parallel.Each(len(due), copiers, func(i int) error {
 			due[i].err = due[i].copy(s.life, put, s.systems.of(due[i].status))

@@ -91,8 +91,7 @@ type gateway struct {
 	known        foldermsg.Folder // as the chip knows it already, or zero
 	// skew is that of the chip's clock, and ownSkew that of the server's.
 	skew, ownSkew time.Duration
-	dateDelay     time.Duration // for which a reading of the chip's clock is on its way
-	ahead         bool
+	dateDelay     time.Duration           // for which a reading of the chip's clock is on its way
 	wrap          func(Contents) Contents // or nil
 
 	pipe
@@ -128,7 +127,7 @@ func (g *gateway) serve() *gateway {
 		contents = g.wrap(contents)
 	}
 	pool := NewPool(Config{
-		Contents: contents, Own: markedFolders{}, Ahead: g.ahead,
+		Contents: contents, Own: markedFolders{},
 		Now:     func() time.Time { return time.Now().Add(g.ownSkew) },
 		Ledgers: func() (string, error) { return g.ledgers, nil },
 		Dial: func(context.Context, foldermsg.Account) (Link, error) {

@@ -30,8 +30,6 @@ type directory struct {
 	unwatched map[string]bool
 	// subdirs has the names of its directories. Their times change with no event here.
 	subdirs map[string]bool
-	// unfetched has the files whose bytes a server that fetches ahead has yet to give.
-	unfetched map[string]bool
 	// covered says that inotify reports its changes.
 	covered bool
 	// lost says that it could not be read after an event, so that any of its names may have changed.
@@ -151,7 +149,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	listing.Question = m.Question
 	s.addPrograms(listing)
 	listings := []foldermsg.Listing{listing}
-	s.addSmallContents(ctx, listings)
+	s.addMappedContents(ctx, listings)
 	err = s.noteRestless(ctx)
 	s.inheritUnclosed(dir, listing, m.Unclosed)
 	s.addStories(listings)

@@ -114,15 +114,6 @@ func TestFetchedBytesAreInTheStore(t *testing.T) {
 	expect(t, "a FIFO", g.fetch("pipe").Errno, abi.Errno(unix.ESTALE))
 }
 
-func TestFetchingAheadGivesEverything(t *testing.T) {
-	g := newGateway(t, "mkdir -p d/e; printf deep >d/e/a")
-	g.ahead = true
-	g.serve()
-	ask[foldermsg.Checked](g, foldermsg.Check{Question: 1})
-	expect(t, "the names", namesIn(g.notices...), "d e a")
-	expect(t, "the bytes", g.notices[2].Entries[0].Stat.Content, image.Sum([]byte("deep")))
-}
-
 func TestAWrongClockGivesOneOffset(t *testing.T) {
 	g := newGateway(t, "touch -d @10000 a")
 	g.skew = time.Hour
@@ -205,31 +196,6 @@ func TestAJobThatReadsManyFilesIsGivenTheirNeighbours(t *testing.T) {
 	expect(t, "the news after more", g.news(), "e f g")
 }
 
-// The chip has been given the bytes unasked, so the file is not among the recent ones.
-func TestAMappingOfAFileThatWasFetchedAheadIsFound(t *testing.T) {
-	for name, mapsFirst := range map[string]bool{"mapped before": true, "mapped after": false} {
-		t.Run(name, func(t *testing.T) {
-			g := newGateway(t, "printf old >a")
-			g.ahead = true
-			if !mapsFirst {
-				g.serve().list(".")
-			}
-			mapped := g.mapFile("a")
-			copy(mapped, "one")
-			if mapsFirst {
-				g.serve().list(".")
-			}
-			g.news()
-			copy(mapped, "two")
-			ask[foldermsg.Checked](g, foldermsg.Check{Question: 1})
-			if namesIn(g.notices...) != "a" {
-				t.Fatal("the store was not found")
-			}
-			expect(t, "the bytes", g.notices[len(g.notices)-1].Entries[0].Stat.Content, image.Sum([]byte("two")))
-		})
-	}
-}
-
 func TestAChangeWithNoEventKeepsItsOrder(t *testing.T) {
 	g := serving(t, "echo >file; ln file ../link")
 	g.list(".")
@@ -253,27 +219,6 @@ func TestAFileServerWithAWrongClockDatesTheJobsFiles(t *testing.T) {
 	g.succeed(create, write)
 	g.host("sleep 0.02; touch edit; test edit -nt product")
 	expect(t, "the chip is told", strings.Contains(g.news(), "product"), true)
-}
-
-func TestTheNextServerReadsOnlyWhatHasChanged(t *testing.T) {
-	g := newGateway(t, "printf a >a; printf b >b; sleep 0.06") // so that their times can be trusted
-	g.ahead = true
-	if !g.serve().share.server.systems[g.share.Folder.Top.Device].keepsTimes {
-		t.Skip("this file system does not date every change")
-	}
-	g.share.Close()
-	g.host("printf B >b")
-	expect(t, "the files of the first that are kept", len(g.serve().share.server.copies), 2)
-	g.share.Close()
-	watch, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
-	g.check(err)
-	defer unix.Close(watch)
-	_, err = unix.InotifyAddWatch(watch, g.dir+"/a", unix.IN_ACCESS)
-	g.check(err)
-	entries := g.serve().receive().(foldermsg.Listing).Entries
-	expect(t, "the bytes", [2]image.Hash{entries[0].Stat.Content, entries[1].Stat.Content}, [2]image.Hash{image.Sum([]byte("a")), image.Sum([]byte("B"))})
-	_, err = unix.Read(watch, make([]byte, 4096))
-	expect(t, "the events of reading", err, error(unix.EAGAIN))
 }
 
 func TestAWholeListingHasTheNamesThatWereToldSingly(t *testing.T) {
@@ -303,11 +248,10 @@ func TestAWriteThroughANameThatHasGoneIsFound(t *testing.T) {
 		g.host("mv b ..; echo more >>../b")
 		expect(t, "the size", sizeOfA(g), 9)
 	})
-	t.Run("the file was fetched ahead", func(t *testing.T) {
-		g := newGateway(t, "echo old >a")
-		g.ahead = true
-		g.serve().news()
+	t.Run("the file was fetched", func(t *testing.T) {
+		g := serving(t, "echo old >a")
 		g.list(".")
+		g.fetch("a")
 		g.host("ln a ../b; echo more >>../b; rm ../b")
 		expect(t, "the size", sizeOfA(g), 9)
 	})

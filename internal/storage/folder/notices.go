@@ -3,7 +3,6 @@ package folder
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"path"
@@ -34,7 +33,7 @@ func (s *server) report(ctx context.Context, looks []look) error {
 		listings = append(listings, s.lookAt(looks)...)
 	}
 	s.noteFirstNames(listings)
-	s.addSmallContents(ctx, listings)
+	s.addMappedContents(ctx, listings)
 	s.addStories(listings)
 	for i := range len(listings) - 1 {
 		listings[i].WithNext = true
@@ -401,19 +400,13 @@ func (s *server) unwatchedSubdirs(d *directory) (names []string) {
 
 // check answers a Check.
 func (s *server) check(ctx context.Context, m foldermsg.Check) error {
-	var failure error
-	if m.Starts && s.config.Ahead { // the job may be another client's, or have been let start before this server's turn came
-		if failure = s.fetchAll(ctx); errors.Is(failure, ErrExpired) || ctx.Err() != nil {
-			return errors.Join(failure, ctx.Err())
-		}
-	}
 	if !m.Brief {
 		if err := s.reportUnwatched(ctx, slices.Concat(s.looksAt(m.Names), s.mappable(), s.unwatchedFiles(allFiles))...); err != nil {
 			return err
 		}
 	}
 	answer, err := s.describeTop()
-	answer.Question, answer.Errno = m.Question, errnoOf(cmp.Or(err, failure))
+	answer.Question, answer.Errno = m.Question, errnoOf(err)
 	return s.send(ctx, answer)
 }
 

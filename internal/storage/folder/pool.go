@@ -32,8 +32,6 @@ type Config struct {
 	Ledgers func() (string, error)
 	// Locker is nil unless another process takes the place of this one when it dies.
 	Locker *Locker
-	// Ahead has a whole folder fetched before each job, for a server that can be lost apart from the chip.
-	Ahead bool
 	// Linger is for how long a server goes on once no job has its folder, unless many others follow it. If it is 0, a server ends with its last Share.
 	Linger time.Duration
 	// Began, if it is set, is told of each Share, with the top that is served. Ended is told when a server has stopped, with nil if it was not needed.
@@ -315,7 +313,6 @@ func (p *Pool) startLocked(folder foldermsg.Folder, top file, mounts *mountTable
 		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
 		locks: map[foldermsg.Handle]*lockedFile{}, removed: map[foldermsg.Handle]int{},
 	}
-	s.config.Ahead = s.config.Ahead && !folder.Sparse
 	s.config.Contents = s.config.Contents.ForServer()
 	p.servers[folder] = s
 	go func() {

@@ -72,7 +72,6 @@ type server struct {
 	clock      clock
 	copies     map[foldermsg.FileID]fileCopy
 	copiesKept int // by the last forgetOldCopies
-	filesRead  int // since the stamps were written
 	ledger     *ledger
 	dirty      *dirtySet
 	refuge     string
@@ -480,13 +479,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	if err := s.setClock(ctx, m.Date, s.offered, m.KeepShift); err != nil {
 		return err
 	}
-	if err := s.offerLocks(ctx, m.Journal); err != nil {
-		return err
-	}
-	if s.config.Ahead && len(s.dateQuestions) == 0 { // it has stood by, and fetches once it has made the waiting changes
-		return s.askDate(ctx, []*Share{})
-	}
-	return nil
+	return s.offerLocks(ctx, m.Journal)
 }
 
 func (s *server) becomeIdle() error {
@@ -556,7 +549,7 @@ func (s *server) takeShares(ctx context.Context) error {
 	return s.askDate(ctx, fresh)
 }
 
-// askDate has the whole folder fetched when the answer comes, if shares is not nil and the server fetches ahead.
+// askDate has the clocks compared when the answer comes, if shares is not nil.
 func (s *server) askDate(ctx context.Context, shares []*Share) error {
 	s.dateQuestions = append(s.dateQuestions, dateQuestion{asked: s.config.Now(), synced: s.synced, shares: shares})
 	return s.send(ctx, foldermsg.AskDate{ToCompare: shares != nil})
@@ -579,20 +572,10 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 		return err
 	}
 	s.datedAt = q.asked
-	var failure error
-	if s.config.Ahead && s.serving {
-		failure = s.endRest()
-		if failure == nil {
-			failure = s.fetchAll(ctx)
-		}
-	}
-	if errors.Is(failure, ErrExpired) || ctx.Err() != nil {
-		return errors.Join(failure, ctx.Err())
-	}
 	mounts := max(m.Mounts+1, s.pool.countShares()) // jobs that start together have no mounts yet
 	for _, share := range q.shares {
 		share.mounts.Store(int64(mounts))
-		share.settle(failure)
+		share.settle(nil)
 	}
 	return nil
 }

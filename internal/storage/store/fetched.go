@@ -16,12 +16,6 @@ func (s Store) Private(state string) Store {
 	return Store(s.path("tmp", "chip-"+image.Sum([]byte(state)).String()))
 }
 
-// StampsFile is a place to remember what the files of a folder held when they were read. Its rows must be as long as
-// the store's own stamps, and end as they do, with the content. It may be removed at any time.
-func (s Store) StampsFile(folder string) string {
-	return s.path("folders", image.Sum([]byte(folder)).String()+"-served")
-}
-
 // OpenCopy opens a file of the store, and does not check it.
 func (s Store) OpenCopy(h image.Hash) (*os.File, error) { return os.Open(s.object(h)) }
 

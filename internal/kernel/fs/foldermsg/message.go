@@ -343,7 +343,7 @@ type Check struct {
 	Names []Name
 	// Brief asks only for what the server has been notified of.
 	Brief bool
-	// Starts says that it is the first of a job, which may be the job of a server that stands by.
+	// Starts says that it is the first of a job.
 	Starts bool
 }
 

@@ -139,13 +139,15 @@ type AwaitsMemory bool
 const (
 	ForCores  = "cores"
 	ForMemory = "memory"
+	// ForFolder is for one that is Blocked.
+	ForFolder = "folder"
 )
 
 // The states of a Job.
 const (
 	Queued  = "queued"
 	Running = "running"
-	// Blocked is running, with no client and no room for more output.
+	// Blocked is running, but waits for a client or for the server of a folder.
 	Blocked  = "blocked"
 	Finished = "finished"
 )

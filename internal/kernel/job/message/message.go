@@ -260,8 +260,6 @@ type Done struct {
 	Failure string
 	// Partial says that some files, which Notes name, could not be sent. They may hold what is gone from other paths.
 	Partial bool
-	// Mounts are for foldermsg.GetUses.
-	Mounts []uint32
 }
 
 // List asks for the chip's processes.

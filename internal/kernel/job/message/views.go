@@ -27,6 +27,8 @@ type ReadLog struct {
 type LogBlocked struct {
 	// Folders says instead that it has ended, and that its changes have yet to reach its folders.
 	Folders bool
+	// Server says instead that it waits for the server of a folder.
+	Server bool
 }
 
 // LogEnded says how long the streams were.
