@@ -90,13 +90,13 @@ func (b noteBlocked) Deliver(n *node.Node, gateway node.ID) {
 	all.changed.WakeAll()
 }
 
-// AwaitedFolders reports, at a job's anchor, whether it has come to wait for the server of one of its folders.
-// It has t woken when that may have changed.
-func AwaitedFolders(t *node.Task, volumes []Volume) bool {
-	if len(volumes) == 0 {
-		return false
-	}
-	all := blockedMountsPart.Of(t.Node)
-	_ = all.changed.Wait(t)
-	return slices.ContainsFunc(volumes, func(v Volume) bool { return all.is[gatewayMount{v.Anchor, v.Mount}] })
+// AwaitsFolder reports, at a job's anchor, whether it has come to wait for the server of one of its folders.
+func AwaitsFolder(n *node.Node, volumes []Volume) bool {
+	return slices.ContainsFunc(volumes, func(v Volume) bool { return blockedMountsPart.Of(n).is[gatewayMount{v.Anchor, v.Mount}] })
+}
+
+// WatchAwaited is AwaitsFolder, and has t woken when that may have changed.
+func WatchAwaited(t *node.Task, volumes []Volume) bool {
+	_ = blockedMountsPart.Of(t.Node).changed.Wait(t)
+	return AwaitsFolder(t.Node, volumes)
 }

@@ -44,7 +44,7 @@ func (l *launch) stepUnlessStopped(t *node.Task, j *job) (*proc.Root, *message.R
 	root, refusal, err := l.step(t, j)
 	switch {
 	case err == node.ErrWait:
-		if j.stopping != nil && fs.AwaitedFolders(t, j.folders) {
+		if j.stopping != nil && fs.WatchAwaited(t, j.folders) {
 			t.Kill()
 		}
 	case t.Killed() && root == nil:

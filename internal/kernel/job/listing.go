@@ -90,15 +90,14 @@ func (listJobs) Serve(t *node.Task) (any, error) {
 	answer, all := message.Jobs{Kernel: int(n.ID), List: importsPart.Of(n).list(n), Waiters: queue.Waits(n)}, part.Of(n).jobs
 	for _, j := range all {
 		if !j.discarded {
-			answer.List = append(answer.List, j.describe(t, machine.MaxPayload/4/len(all)))
+			answer.List = append(answer.List, j.describe(n, machine.MaxPayload/4/len(all)))
 		}
 	}
 	return answer, nil
 }
 
 // describe gives at most so many bytes of the job's arguments.
-func (j *job) describe(t *node.Task, room int) message.Job {
-	n := t.Node
+func (j *job) describe(n *node.Node, room int) message.Job {
 	tr, until := j.streams.transcript, n.Now()
 	d := message.Job{
 		ID: j.id, State: message.Running, Attached: j.client != nil, Kernel: int(n.ID), Dir: j.start.Dir,
@@ -111,7 +110,7 @@ func (j *job) describe(t *node.Task, room int) message.Job {
 		d.State, d.Status, until = message.Finished, &status, j.exitTime
 	case j.reservation.Waits():
 		d.State, d.WaitsFor = message.Queued, message.ForMemory
-	case fs.AwaitedFolders(t, j.folders):
+	case fs.AwaitsFolder(n, j.folders):
 		d.State, d.WaitsFor = message.Blocked, message.ForFolder
 	case j.isBlocked(n):
 		d.State = message.Blocked

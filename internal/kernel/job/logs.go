@@ -79,7 +79,7 @@ func (f *follower) step(t *node.Task) error {
 			f.toldBlocked = true
 			t.Node.TellClient(f.peer, message.LogBlocked{})
 		}
-		if fs.AwaitedFolders(t, j.folders) && !f.toldOfServer {
+		if fs.WatchAwaited(t, j.folders) && !f.toldOfServer {
 			f.toldOfServer = true
 			t.Node.TellClient(f.peer, message.LogBlocked{Server: true})
 		}

@@ -74,7 +74,7 @@ func (s *server) fetchNeighbours(ctx context.Context, questions []foldermsg.Fetc
 	}
 	bare := len(listings)
 	listings = append(listings, s.lookAt(looks)...)
-	_ = s.addContents(ctx, listings[bare:], neighbourSize) // a job that wants one of them gets the error
+	s.addContents(ctx, listings[bare:], neighbourSize)
 	return cmp.Or(s.noteRestless(ctx), s.sendListings(ctx, listings))
 }
 

@@ -8,12 +8,6 @@ import (
 	"rookery/internal/kernel/node/nodetest"
 )
 
-// killLingering is kill for a server of the chip's own.
-func (c *liveChip) killLingering(s *fakeServer) {
-	gatewayPart.Of(c.Nodes[testGateway]).find(s.folder).lingers = true
-	c.kill(s)
-}
-
 func (c *liveChip) startExclusive(name string) *nodetest.Call {
 	return c.Start(2, c.path(name).closing(abi.O_WRONLY|abi.O_CREAT|abi.O_EXCL, &caps.Write{Bytes: []byte("job")}))
 }
@@ -26,7 +20,7 @@ func TestANameIsNotWonWhileAServerIsExpected(t *testing.T) {
 			call := c.startExclusive("/a/lock")
 			for sent && c.DeliverAny(c.random) {
 			}
-			c.killLingering(s)
+			c.kill(s)
 			c.host.write("lock", "host")
 			if c.finishes(call) {
 				t.Errorf("with no server, the call gave %v", call.Err)
@@ -40,28 +34,11 @@ func TestANameIsNotWonWhileAServerIsExpected(t *testing.T) {
 	}
 }
 
-func TestAJobGoesOnIfItsFoldersHostStaysLost(t *testing.T) {
-	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
-		c.wantText(2, "/a/f", "old")
-		c.killLingering(s)
-		call := c.startExclusive("/a/new")
-		if c.finishes(call) {
-			t.Error("the call did not wait")
-		}
-		if c.pass(stallPatience); !c.finishes(call) || call.Err != nil {
-			t.Fatalf("the call is done: %v, with %v", call.Done, call.Err)
-		}
-		c.attach(s)
-		c.wantProblem("")
-		c.wantOnHost("new", "job")
-	})
-}
-
 func TestAnFsyncWaitsForAServerThatIsExpected(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
 		file := c.must(2, c.path("/a/f").opening(abi.O_RDWR)).(caps.Ticket)
-		c.killLingering(s)
 		c.must(2, using(file, &caps.Write{Bytes: []byte("job")}))
+		c.kill(s)
 		call := c.Start(2, using(file, new(SyncFile)))
 		if c.finishes(call) {
 			t.Errorf("with no server, the call gave %v", call.Err)
@@ -77,7 +54,7 @@ func TestAnFsyncWaitsForAServerThatIsExpected(t *testing.T) {
 func TestAWaitForAServerCanBeInterrupted(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
 		c.wantText(2, "/a/f", "old")
-		c.killLingering(s)
+		c.kill(s)
 		call := c.startExclusive("/a/new")
 		c.rest()
 		if call.Task.Interrupt(); !c.finishes(call) || call.Err != abi.ERESTARTNOINTR {

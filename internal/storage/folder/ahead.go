@@ -19,12 +19,16 @@ func isOutOfReach(err error) bool {
 	return false
 }
 
-// addMappedContents fetches the files of some listings that guests have mapped, and names their bytes there. A job that wants
-// one that could not be read gets the error then.
+// addMappedContents gives the files that guests have mapped with their bytes.
 func (s *server) addMappedContents(ctx context.Context, listings []foldermsg.Listing) {
-	if len(s.handles.mapped) == 0 || len(listings) == 0 {
-		return
+	if len(s.handles.mapped) > 0 && len(listings) > 0 {
+		s.addContents(ctx, listings, 0)
 	}
+}
+
+// addContents fetches the files of some listings that are up to a size, or mapped, and names their bytes there. A job that wants
+// one that could not be read gets the error then.
+func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, most int64) {
 	type wanted struct {
 		dir *directory
 		*foldermsg.Entry
@@ -36,7 +40,7 @@ func (s *server) addMappedContents(ctx context.Context, listings []foldermsg.Lis
 			if e.Stat.Mode&unix.S_IFMT != unix.S_IFREG || e.Stat.Size == 0 || e.Stat.Denied&unix.R_OK != 0 {
 				continue
 			}
-			if e.Stat.Size <= largeFile && s.handles.mapped[e.Stat.ID] > 0 {
+			if e.Stat.Size <= most || e.Stat.Size <= largeFile && s.handles.mapped[e.Stat.ID] > 0 {
 				all = append(all, wanted{d, &l.Entries[i]})
 			}
 		}
