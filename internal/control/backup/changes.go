@@ -37,6 +37,8 @@ func (s *thisRelease) ReadBacklog(ctx context.Context, m message.Mount, sink arc
 		part, err := expect[foldermsg.Backlog](ctx, l)
 		if err != nil || part.Synced >= listed.Last {
 			return err
+		} else if !s.final {
+			return unsyncedError(listed.Path)
 		}
 		if first && len(part.Changes) > 0 {
 			err = sink.Put(&archive.Folder{GuestPath: []byte(m.Guest), HostPath: []byte(m.Dir), Journal: &archive.Journal{
@@ -44,9 +46,6 @@ func (s *thisRelease) ReadBacklog(ctx context.Context, m message.Mount, sink arc
 			}})
 		}
 		for i := 0; i < len(part.Changes) && err == nil; i++ {
-			if part.Changes[i].Number > listed.Last && !listed.Served {
-				s.changed[listed.Path] = true
-			}
 			written.note(part.Changes[i])
 			err = sink.Put(archivedChange(part.Changes[i]))
 		}

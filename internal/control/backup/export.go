@@ -49,13 +49,12 @@ type Source interface {
 	// ReadJob gives a sink the output and the folders of a finished job, and leaves the job on the chip.
 	ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error)
 	// Backlogs lists the live folders that lack some of the chip's changes. ReadJob gives those of no other folder.
-	Backlogs(ctx context.Context) ([]foldermsg.Behind, error)
+	// Unless final is set, it refuses to give any.
+	Backlogs(ctx context.Context, final bool) ([]foldermsg.Behind, error)
 	// HasCarried reports whether ReadJob has given a folder's changes with some job.
 	HasCarried(foldermsg.Folder) bool
 	// ReadBacklog gives a sink the changes of a folder that Backlogs has listed, unless its host has had those by now.
 	ReadBacklog(ctx context.Context, m message.Mount, sink archive.Sink) error
-	// ChangedFolders returns the paths of those of them that were out of reach, and had more changes when they were read.
-	ChangedFolders() []string
 }
 
 // An Exporter writes the archive of a chip.
@@ -64,7 +63,8 @@ type Exporter struct {
 	// EndJobs ends the jobs that run. Otherwise they are waited for.
 	EndJobs bool
 	// Final says that the chip is a copy which no client can reach, and which will not be used again. Processes that
-	// have outlived their jobs are then ended, so that no file changes.
+	// have outlived their jobs are then ended, so that no file changes. Only such a chip's archive has the changes that
+	// its folders have not synced: any other chip would make those too, and then they would be made twice.
 	Final bool
 	// Say is told what the user should know.
 	Say func(string)
@@ -129,7 +129,7 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 		if err := e.readUnowned(ctx, m.behind, header.LastJobId-uint64(len(m.behind)), w); err != nil {
 			return nil, err
 		}
-		return slices.Concat(changed, ofJobs, e.Source.ChangedFolders()), w.Close()
+		return slices.Concat(changed, ofJobs), w.Close()
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // The chip runs on during an export, and a program can move a file from any of its parts to any other: its own files, a volume,
-// a tree of a job's, or the changes that it keeps for a folder.
+// or a tree of a job's.
 //
 // Invariant: every part is looked at before any is read, and again once it has been read. One that differs is named.
 // So if none is, all were as the archive has them when the last of the first looks ended.
@@ -50,7 +50,7 @@ func (e *Exporter) takeMoment(ctx context.Context, earlier []message.Job, listed
 		return nil
 	})
 	if err == nil {
-		m.behind, err = e.Source.Backlogs(ctx)
+		m.behind, err = e.backlogs(ctx)
 	}
 	if err == nil {
 		m.volumes, err = e.Source.Volumes(ctx)

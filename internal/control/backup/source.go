@@ -26,9 +26,9 @@ func ThisRelease(c *chip.Chip) Source {
 type thisRelease struct {
 	chip    *chip.Chip
 	carried map[foldermsg.Folder]bool
-	// behind is what Backlogs has last listed, and changed has the paths of ChangedFolders.
-	behind  map[foldermsg.Folder]foldermsg.Behind
-	changed map[string]bool
+	// behind is what Backlogs has last listed, and final is what it was given.
+	behind map[foldermsg.Folder]foldermsg.Behind
+	final  bool
 }
 
 func (s *thisRelease) Chip() *chip.Chip { return s.chip }

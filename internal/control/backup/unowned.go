@@ -3,8 +3,8 @@ package backup
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
+	"time"
 
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
@@ -12,29 +12,44 @@ import (
 	"rookery/internal/storage/archive"
 )
 
-// A chip may keep changes to a live folder that none of its jobs has: those of a process that outlived its job, or of a job that
-// was collected while they waited for another's. In an archive each such folder gets a finished job of its own.
+// A chip may keep changes to a live folder that none of its jobs has: those of a process that outlived its job. In the archive
+// of an upgrade each such folder gets a finished job of its own.
 
-// Backlogs implements Source. It looks twice, since a folder that it does not list is not looked at again.
-func (s *thisRelease) Backlogs(ctx context.Context) ([]foldermsg.Behind, error) {
-	first, err := s.listBacklogs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	second, err := s.listBacklogs(ctx)
-	s.behind, s.changed = map[foldermsg.Folder]foldermsg.Behind{}, map[string]bool{}
+// Backlogs implements Source.
+func (s *thisRelease) Backlogs(ctx context.Context, final bool) ([]foldermsg.Behind, error) {
+	folders, err := s.listBacklogs(ctx)
+	s.behind, s.final = map[foldermsg.Folder]foldermsg.Behind{}, final
 	clear(s.carried)
-	for _, f := range second {
+	for _, f := range folders {
 		s.behind[f.Folder] = f
-		if !f.Served && !slices.ContainsFunc(first, func(was foldermsg.Behind) bool { return was.Folder == f.Folder && was.Last == f.Last }) {
-			s.changed[f.Path] = true
-		}
 	}
-	return second, err
+	return folders, err
 }
 
-// ChangedFolders implements Source.
-func (s *thisRelease) ChangedFolders() []string { return slices.Sorted(maps.Keys(s.changed)) }
+// backlogs lists the folders whose changes the archive may have to have. Any export but a Final one waits for their servers instead.
+func (e *Exporter) backlogs(ctx context.Context) ([]foldermsg.Behind, error) {
+	const patience = 30 * time.Second // a chip that has just been started has no server yet
+	for began := time.Now(); ; {
+		folders, err := e.Source.Backlogs(ctx, e.Final)
+		away := slices.IndexFunc(folders, func(f foldermsg.Behind) bool { return !f.Served })
+		switch {
+		case err != nil || e.Final:
+			return folders, err
+		case away < 0:
+			return nil, nil
+		case time.Since(began) > patience:
+			return nil, unsyncedError(folders[away].Path)
+		}
+		if err := pause(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func unsyncedError(folder string) error {
+	return fmt.Errorf("%s is out of reach, and lacks some of the chip's changes: attach to its job (see `rookery jobs`), "+
+		"or take them out with `rookery cp` and discard the job", folder)
+}
 
 func (s *thisRelease) listBacklogs(ctx context.Context) ([]foldermsg.Behind, error) {
 	byKernel := make([][]foldermsg.Behind, s.chip.Kernels())
@@ -58,8 +73,7 @@ func (s *thisRelease) HasCarried(f foldermsg.Folder) bool { return s.carried[f] 
 // readUnowned comes after all jobs. The folders' ids follow lastID, in order.
 func (e *Exporter) readUnowned(ctx context.Context, folders []foldermsg.Behind, lastID uint64, sink archive.Sink) error {
 	for i, f := range folders {
-		// The server of a final copy's folder has gone, whether or not the copy has noticed.
-		if e.Source.HasCarried(f.Folder) || f.Served && !e.Final {
+		if e.Source.HasCarried(f.Folder) {
 			continue
 		}
 		id, path := lastID+uint64(i)+1, []byte(f.Path)

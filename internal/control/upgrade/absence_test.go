@@ -18,7 +18,7 @@ func read(t *testing.T, path string) string {
 
 func TestACarriedJobMeetsConflictsAsALiveOneDoes(t *testing.T) {
 	t.Parallel()
-	old, dir := newChip(t, otherVersion(t)), t.TempDir()
+	old, dir := newChip(t, thirdVersion(t)), t.TempDir()
 	large := strings.Repeat("0123456789", 250_000)
 	for _, name := range []string{"clashes", "calm"} {
 		check(t, os.WriteFile(dir+"/"+name, []byte(large), 0o644))
@@ -48,7 +48,7 @@ func TestACarriedJobMeetsConflictsAsALiveOneDoes(t *testing.T) {
 
 func TestChangesThatBelongToNoJobAreCarried(t *testing.T) {
 	t.Parallel()
-	old, dir := newChip(t, otherVersion(t)), t.TempDir()
+	old, dir := newChip(t, thirdVersion(t)), t.TempDir()
 	check(t, os.Mkdir(dir+"/inner", 0o755))
 	outer := old.detach("--dir", dir, guest(t), "append-later", "inner/log", "first ")
 	old.loseFolders()
@@ -71,7 +71,7 @@ func TestChangesThatBelongToNoJobAreCarried(t *testing.T) {
 
 func TestTheLastWordsOfAServerReachItsFolder(t *testing.T) {
 	t.Parallel()
-	old, dir := newChip(t, otherVersion(t)), t.TempDir()
+	old, dir := newChip(t, thirdVersion(t)), t.TempDir()
 	old.do("exec", "--dir", dir, guest(t), "leave-logger")
 	old.guest("write", "/tmp/go", "")
 	await(t, "the log", func() bool { data, _ := os.ReadFile(dir + "/log"); return string(data) == "hello" })
@@ -86,7 +86,7 @@ func TestTheLastWordsOfAServerReachItsFolder(t *testing.T) {
 // The last changes before a `down` have been made and not synced.
 func TestFilesThatTheHostHasTakenDoNotComeAgain(t *testing.T) {
 	t.Parallel()
-	for name, binary := range map[string]func(*testing.T) string{"second release": secondVersion, "later release": otherVersion} {
+	for name, binary := range map[string]func(*testing.T) string{"second release": secondVersion, "third release": thirdVersion, "later release": otherVersion} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			old, dir := newChip(t, binary(t)), t.TempDir()

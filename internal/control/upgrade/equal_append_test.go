@@ -12,7 +12,7 @@ import (
 
 func TestACarriedAppendFollowsAnEqualOneOfTheHosts(t *testing.T) {
 	t.Parallel()
-	old, dir := newChip(t, otherVersion(t)), t.TempDir()
+	old, dir := newChip(t, thirdVersion(t)), t.TempDir()
 	check(t, shell(`printf first >"$0"/log`, dir))
 	job := old.detach("--dir", dir, guest(t), "hold-and-append")
 	old.guest("await", "/tmp/fetched")

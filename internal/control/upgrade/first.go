@@ -210,7 +210,7 @@ func (o *oldChip) UnusedJobID(ctx context.Context, kernel int) (message.JobID, e
 }
 
 // Backlogs implements backup.Source. The first release had no live folders.
-func (*oldChip) Backlogs(context.Context) ([]foldermsg.Behind, error) { return nil, nil }
+func (*oldChip) Backlogs(context.Context, bool) ([]foldermsg.Behind, error) { return nil, nil }
 
 // HasCarried implements backup.Source.
 func (*oldChip) HasCarried(foldermsg.Folder) bool { return false }
@@ -223,9 +223,8 @@ func (*oldChip) ReadView(context.Context, message.JobID, []string, archive.Sink)
 // StampView implements backup.Source.
 func (*oldChip) StampView(context.Context, message.JobID) (backup.Stamps, error) { return nil, nil }
 
-// ReadBacklog and ChangedFolders implement backup.Source. The first release had no live folders.
+// ReadBacklog implements backup.Source. The first release had no live folders.
 func (*oldChip) ReadBacklog(context.Context, message.Mount, archive.Sink) error { return nil }
-func (*oldChip) ChangedFolders() []string                                       { return nil }
 
 // ReadJob implements backup.Source.
 func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {

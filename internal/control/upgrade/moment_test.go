@@ -76,30 +76,6 @@ func TestAnExportNamesAJobThatChangesBeforeItsTurn(t *testing.T) {
 	}
 }
 
-func TestLaterChangesToAFolderAreLeftOutOrNamed(t *testing.T) {
-	t.Parallel()
-	s, dir := newChip(t, thisVersion(t)), t.TempDir()
-	job := s.detach("--dir", dir, guest(t), "leave-steps", "list .", "make /tmp/fetched",
-		"await /tmp/go-1", "make first", "make /tmp/1", "await /tmp/go-2", "make second", "make /tmp/2")
-	s.guest("steps", "await /tmp/fetched")
-	s.contents()
-	s.loseFolders()
-	advance := func(step string) func() {
-		return func() {
-			s.guest("steps", "make /tmp/go-"+step, "await /tmp/"+step)
-			s.do("export", "-") // which has the folder's gateway gather the change
-		}
-	}
-	file, changed := s.exportAmid(func() {}, advance("1"))
-	same(t, "the changes to a folder that was not behind", strings.Join(changed, " "), "")
-	_, changed = s.exportAmid(func() {}, advance("2"))
-	same(t, "the changes to one that was", strings.Join(changed, " "), dir)
-	s.restored(file).do("attach", job)
-	if names, _ := os.ReadDir(dir); len(names) > 0 {
-		t.Errorf("the archive has made %v, which came after its other files were read", names)
-	}
-}
-
 func TestAnExportThatDiesLeavesNoDraftForLong(t *testing.T) {
 	t.Parallel()
 	s, dir := newChip(t, thisVersion(t)), t.TempDir()

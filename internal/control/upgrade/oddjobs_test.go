@@ -169,7 +169,7 @@ func TestAKernelFullOfJobsIsUpgraded(t *testing.T) {
 
 func TestSalvagedJobsMakeTheirChangesOnce(t *testing.T) {
 	t.Parallel()
-	s, dir, saved := newChip(t, thisVersion(t)), t.TempDir(), t.TempDir()
+	s, dir, saved := newChip(t, thirdVersion(t)), t.TempDir(), t.TempDir()
 	var jobs []string
 	for range 3 {
 		jobs = append(jobs, s.detach("--dir", dir, guest(t), "append-later", "log", "once "))
@@ -177,7 +177,7 @@ func TestSalvagedJobsMakeTheirChangesOnce(t *testing.T) {
 	s.loseFolders()
 	s.guest("write", "/tmp/go", "")
 	s.do("export", saved+"/backup")
-	s = s.restored(saved + "/backup")
+	s = s.with(thisVersion(t)).restored(saved + "/backup")
 	s.do("down")
 	s.start("salvage", "--into", saved+"/first").ends(0, saved+"/first/jobs.archive")
 	s = s.restored(saved + "/first/jobs.archive")

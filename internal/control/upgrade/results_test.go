@@ -150,7 +150,7 @@ func TestAFailedCallOnACarriedFileIsNoConflict(t *testing.T) {
 	}
 }
 
-// buildInAbsence has two jobs change a live folder that is out of their chip's reach, and returns their ids.
+// buildInAbsence has two jobs of 0.3.0 or earlier change a live folder that is out of their chip's reach, and returns their ids.
 func buildInAbsence(s site, dir, data string) (builder, appender string) {
 	builder = s.detach("--dir", dir, "--mount", data+":/data", guest(s.t), "build-later")
 	appender = s.detach("--dir", dir, guest(s.t), "append")
@@ -169,7 +169,7 @@ func (s site) loseFolders() {
 
 func TestChangesThatALiveFolderMissedAreCarried(t *testing.T) {
 	t.Parallel()
-	old, reached := newChip(t, otherVersion(t)), t.TempDir()
+	old, reached := newChip(t, thirdVersion(t)), t.TempDir()
 	dir, data := newProject(t)
 	before := describeFolder(t, dir)
 	builder, appender := buildInAbsence(old, dir, data)

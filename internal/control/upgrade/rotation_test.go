@@ -11,7 +11,7 @@ func TestACarriedChangeStaysWithTheFileThatWasOpen(t *testing.T) {
 	for _, leaves := range []bool{false, true} {
 		t.Run(fmt.Sprint("one leaves the folder: ", leaves), func(t *testing.T) {
 			t.Parallel()
-			old, dir := newChip(t, otherVersion(t)), t.TempDir()
+			old, dir := newChip(t, thirdVersion(t)), t.TempDir()
 			const forEach = `cd "$0"; umask 077; for f in appended written cut opened; do `
 			check(t, shell(forEach+`printf old >$f; done`, dir))
 			job := old.detach("--dir", dir, guest(t), "hold-and-change")

@@ -27,7 +27,7 @@ func TestASalvageHasTheTimesThatAStatWouldCollect(t *testing.T) {
 
 func TestWhatACarriedJobUsedIsFoundUnderTheHostsNames(t *testing.T) {
 	t.Parallel()
-	old, dir := newChip(t, otherVersion(t)), t.TempDir()
+	old, dir := newChip(t, thirdVersion(t)), t.TempDir()
 	check(t, shell(`cd "$0"; mkdir src; for f in config config.new src/main.c replaced; do echo "given as $f" >$f; done`, dir))
 	job := old.detach("--dir", dir, guest(t), "rename-later")
 	old.loseFolders()

@@ -107,7 +107,7 @@ func TestAnArchiveWithChangedFilesReplacesNoOther(t *testing.T) {
 
 func TestCarriedChangesAreMadeOnce(t *testing.T) {
 	t.Parallel()
-	for name, binary := range map[string]func(*testing.T) string{"second release": secondVersion, "later release": otherVersion} {
+	for name, binary := range map[string]func(*testing.T) string{"second release": secondVersion, "third release": thirdVersion} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, dir, file := newChip(t, binary(t)), t.TempDir(), filepath.Join(t.TempDir(), "backup")

@@ -267,7 +267,7 @@ func TestChangesThatWaitForAnotherFolderOutlastTheirJob(t *testing.T) {
 		c.write(2, "/b/d/f", 0, "text")
 		final := c.Start(0, syncing(c.mounts[1:], Final))
 		c.rest()
-		if c.pass(stallPatience); !c.finishes(final) || len(final.Answer.(FolderReport).Problems) != 1 {
+		if c.pass(copyPatience); !c.finishes(final) || len(final.Answer.(FolderReport).Problems) != 1 {
 			t.Fatalf("the job ended with %v", final.Answer)
 		}
 		UnmountFolder(c.Nodes[0], c.mounts[1])
