@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -21,20 +22,23 @@ import (
 
 // CopyOut copies a file or a tree from an absolute path of the chip's to the host. The end of ctx ends a wait for the reader of a FIFO.
 func (p *Proxy) CopyOut(ctx context.Context, from, to string) error {
-	top := from
 	p.mayNotOwn = true
+	top := from
 	if strings.HasSuffix(from, "/") || from == "/job" { // which is a link to the folder
 		top = strings.TrimSuffix(from, "/") + "/."
 	}
-	files, err := p.listBelow([]*file{{path: top}})
+	files, lacking, err := p.listCached(top)
 	if err == nil {
 		err = p.describe(files)
 	}
 	if err != nil {
 		return err
+	} else if len(files) == 0 && !lacking[0].is(abi.S_IFREG) {
+		return errLacking(lacking)
 	}
+	first := slices.Concat(files, lacking)[0]
 	info, err := os.Stat(to)
-	to, err = destination(from, to, files[0].is(abi.S_IFDIR), err == nil && info.IsDir())
+	to, err = destination(from, to, first.is(abi.S_IFDIR), err == nil && info.IsDir())
 	if err != nil {
 		return err
 	}
@@ -42,12 +46,12 @@ func (p *Proxy) CopyOut(ctx context.Context, from, to string) error {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
-	case !files[0].is(abi.S_IFREG):
+	case !first.is(abi.S_IFREG):
 		if !info.IsDir() && isStream(info) {
 			return fmt.Errorf("%s is no regular file, so it cannot be written to %s", from, to)
 		}
 	case isStream(info):
-		return p.copyToStream(ctx, files[0], to)
+		return p.copyToStream(ctx, first, to)
 	default:
 		if to, err = filepath.EvalSymlinks(to); err != nil {
 			return err
@@ -60,7 +64,10 @@ func (p *Proxy) CopyOut(ctx context.Context, from, to string) error {
 	}
 	defer root.Close()
 	w := hostWriter{root: root, from: top, to: name, changed: map[string]bool{}}
-	return w.close(p.readAny(files, &w))
+	if err = p.readAny(files, &w); err == nil {
+		err = p.readAppended(lacking, &w)
+	}
+	return cmp.Or(w.close(err), errLacking(lacking))
 }
 
 // isStream reports whether a file of the host's is to be written to, and not replaced.
@@ -131,8 +138,8 @@ func (w *streamWriter) fillTo(offset int64) error {
 	return nil
 }
 
-func (p *Proxy) readToEnd(file string, to io.Writer) error {
-	p.open(file, abi.O_RDONLY, firstFD)
+func (p *Proxy) readToEnd(file string, flags int, to io.Writer) error {
+	p.open(file, flags, firstFD)
 	for more := true; more && p.failure == nil; {
 		p.call(expect("reading", file, func(_ int64, data []byte) error {
 			_, err := to.Write(data)
@@ -158,16 +165,21 @@ func (p *Proxy) readAny(files []*file, sink archive.Sink) error {
 			continue
 		}
 		var text bytes.Buffer
-		if err = cmp.Or(p.readFiles(stored, sink), p.readToEnd(f.path, &text)); err != nil {
+		if err = cmp.Or(p.readFiles(stored, sink), p.readToEnd(f.path, abi.O_RDONLY, &text)); err != nil {
 			return err
 		}
-		stored, f.Size = nil, int64(text.Len())
-		if err = sink.Put(entryOf(f)); err == nil {
-			err = sink.Put(&archive.Data{Bytes: text.Bytes()})
-		}
-		if err != nil {
+		if stored, err = nil, putWhole(sink, *f, text.Bytes()); err != nil {
 			return err
 		}
 	}
 	return cmp.Or(err, p.readFiles(stored, sink))
+}
+
+// putWhole gives a sink a regular file with some bytes.
+func putWhole(sink archive.Sink, f file, data []byte) error {
+	f.Size = int64(len(data))
+	if err := sink.Put(entryOf(&f)); err != nil {
+		return err
+	}
+	return sink.Put(&archive.Data{Bytes: data})
 }

@@ -36,7 +36,7 @@ type hostWriter struct {
 }
 
 func (w *hostWriter) name(e *archive.Entry) string {
-	return path.Join(w.to, strings.TrimPrefix(string(e.Path), w.from))
+	return path.Clean(w.to + strings.TrimPrefix(string(e.Path), w.from))
 }
 
 func (w *hostWriter) Put(record proto.Message) error {

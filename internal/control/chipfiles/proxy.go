@@ -29,6 +29,7 @@ const (
 	sysSymlinkat        = 36
 	sysLinkat           = 37
 	sysFtruncate        = 46
+	sysFaccessat        = 48
 	sysChdir            = 49
 	sysFchmodat         = 53
 	sysFchownat         = 54

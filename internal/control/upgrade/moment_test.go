@@ -2,7 +2,6 @@ package upgrade_test
 
 import (
 	"context"
-	"os"
 	"os/signal"
 	"path/filepath"
 	"slices"

@@ -33,6 +33,8 @@ type liveChip struct {
 	fault func()
 	// restartsOthers has try save and load another kernel than the caller's between any two messages.
 	restartsOthers bool
+	// paused stops all servers.
+	paused bool
 }
 
 const testGateway = 1
@@ -106,7 +108,7 @@ func (c *liveChip) stepAny() bool {
 			if c.DeliverAny(c.random) {
 				return true
 			}
-		} else if s := c.servers[i/2]; i%2 == 0 && len(s.inbox) > 0 {
+		} else if s := c.servers[i/2]; i%2 == 0 && len(s.inbox) > 0 && !c.paused {
 			s.step()
 			return true
 		} else if i%2 == 1 && len(s.outbox) > 0 {

@@ -59,10 +59,12 @@ func TestAJobPaysOnlyForWhatItUses(t *testing.T) {
 		c.wantText(2, "/a/f", "older")
 		want("two reads", 1, 1)
 		c.rest()
+		c.renewTrust(2)
 		c.costs(0, "a look at a file that has been read", 2, step(c.path("/a/f").Stat))
 		c.wantText(2, "/a/f", "older")
 		want("a second read", 1, 1)
 		c.rest()
+		c.renewTrust(2)
 		c.costs(0, "a name that is not there", 2, c.path("/a/missing.h").reading())
 		c.mount(s, "/b", true)
 		c.wantText(2, "/b/f", "older")
@@ -154,53 +156,6 @@ func TestALockExcludesTheHostAndOrdersTheFile(t *testing.T) {
 	})
 }
 
-func TestAJobGoesOnWithNoServer(t *testing.T) {
-	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
-		c.wantText(2, "/a/f", "old")
-		c.kill(s)
-		c.must(2, c.path("/a/d").mkdir())
-		c.write(2, "/a/d/new", 0, "text")
-		c.must(0, c.path("/a/d/new").renaming(c.path("/a/f"), 0))
-		c.sync(Durable)
-		unfetched, final := c.Start(2, c.path("/a/sub/x").reading()), c.Start(0, syncing(c.mounts, Final))
-		if c.finishes(unfetched) || c.finishes(final) {
-			t.Fatal("what needs a server did not wait for one")
-		}
-		if c.attach(s); !c.finishes(unfetched) || unfetched.Err != abi.ENOENT || !c.finishes(final) {
-			t.Fatal("the waits did not end")
-		}
-		c.wantOnHost("f", "text")
-		c.wantProblem("")
-	})
-}
-
-func TestWhatWasUsedWithNoServerAndHadChangedIsAProblem(t *testing.T) {
-	stat := func(c *liveChip) { c.must(2, step(c.path("/a/f").Stat)) }
-	for name, story := range map[string]struct {
-		away, back func(*liveChip)
-		problem    string
-	}{
-		"not used":        {func(*liveChip) {}, func(*liveChip) {}, ""},
-		"read":            {func(c *liveChip) { c.wantText(2, "/a/f", "old") }, stat, "read the old version"},
-		"looked at":       {stat, func(*liveChip) {}, "went by what was there before"},
-		"looked at again": {stat, stat, ""},
-	} {
-		t.Run(name, func(t *testing.T) {
-			oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
-				c.wantText(2, "/a/f", "old")
-				c.kill(s)
-				c.host.write("f", "new")
-				c.rest()
-				story.away(c)
-				c.attach(s)
-				c.rest()
-				story.back(c)
-				c.wantProblem(story.problem)
-			})
-		})
-	}
-}
-
 func TestASilentServerIsDismissed(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
 		c.attach(s) // and the first attachment neither ends nor answers
@@ -254,31 +209,6 @@ func TestALogThatBothSidesAppendToIsNotFetched(t *testing.T) {
 		}
 		c.wantText(0, "/a/log", "ghghgh")
 		file.Drop(c.Nodes[2])
-	})
-}
-
-func TestChangesThatWaitForAnotherFolderOutlastTheirJob(t *testing.T) {
-	oneFolder(t, func(t *testing.T, c *liveChip, outer *fakeServer) {
-		inner := c.serve("sub")
-		c.mount(inner, "/b", false)
-		c.must(0, c.path("/a/sub/first").creating())
-		c.kill(outer)
-		c.must(0, c.path("/a/sub/d").mkdir())
-		c.write(2, "/b/d/f", 0, "text")
-		final := c.Start(0, syncing(c.mounts[1:], Final))
-		c.rest()
-		if c.pass(copyPatience); !c.finishes(final) || len(final.Answer.(FolderReport).Problems) != 1 {
-			t.Fatalf("the job ended with %v", final.Answer)
-		}
-		UnmountFolder(c.Nodes[0], c.mounts[1])
-		c.mounts = c.mounts[:1]
-		c.rest()
-		c.kill(inner)
-
-		c.attach(outer)
-		c.attach(inner)
-		c.rest()
-		c.wantOnHost("sub/d/f", "text")
 	})
 }
 

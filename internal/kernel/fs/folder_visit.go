@@ -3,7 +3,9 @@ package fs
 import (
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
 
@@ -11,8 +13,9 @@ import (
 //
 // Its calls wait as the job's do, unless it is a copy. That gets an Offline view: it can read what the chip has, which takes in every
 // change that the job was told is made, and gets EHOSTDOWN for the rest. So nothing is lost with a folder that never returns.
+// A file that it opens with O_APPEND has only what jobs have appended and the host lacks, since the chip need not have the rest.
 
-func init() { codec.Register(deserted{}) }
+func init() { codec.Register(deserted{}, (*readAppended)(nil)) }
 
 type deserted struct{}
 
@@ -56,6 +59,42 @@ func WithOffline(ctx Context, folders []Volume) Context {
 	cutOff(&ctx.Cwd.Volume)
 	ctx.Mounts = &table
 	return ctx
+}
+
+// checkCached is for access. It fails if the chip lacks the bytes or the names of the Offline file that was found.
+func (p *Path) checkCached(t *node.Task, a *Attributes) (err error) {
+	if a.Unfetched {
+		return abi.EHOSTDOWN
+	} else if p.found.Type == abi.S_IFDIR {
+		_, err = part.Of(t.Node).lookupWritable(t, &p.finder.ask, p.found.Ref, "any", wantName)
+	}
+	return err
+}
+
+// readsAppends reports whether a file is opened so.
+func (v *Volume) readsAppends(flags uint32) bool { return v.Offline && flags&abi.O_APPEND != 0 }
+
+// readAppended is a read of such a file, at the gateway.
+type readAppended struct {
+	File   node.Name
+	Offset int64
+	Size   int
+}
+
+func (r *readAppended) Serve(t *node.Task) (any, error) {
+	return window(gatewayPart.Of(t.Node).appendedTo(r.File), r.Offset, r.Size), nil
+}
+
+// appendedTo returns what the journals have for the end of a file, as far as its host has not confirmed that.
+func (g *gateway) appendedTo(file node.Name) (data []byte) {
+	for _, f := range g.folders {
+		for number := f.journal.answered + 1; number <= f.journal.last; number++ {
+			if c := f.journal.changes.Look(number); c.files[0] == file && c.message.Op == foldermsg.Append {
+				data = append(data, c.message.Unpacked().Data...)
+			}
+		}
+	}
+	return data
 }
 
 // awaitVisit returns the folders that were deserted.

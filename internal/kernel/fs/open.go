@@ -74,6 +74,14 @@ func wanted(flags uint32) want {
 	return wantContent
 }
 
+// wanted is for the file that has been found.
+func (p *Path) wanted(flags uint32) want {
+	if p.found.Volume.readsAppends(flags) {
+		return wantAttributes
+	}
+	return wanted(flags)
+}
+
 func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err error) {
 	if flags&abi.O_CREAT == 0 {
 		return false, p.find(t, wanted(flags))
@@ -252,7 +260,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 	// Nobody knows who has a file of the base open, so its home hears of each writer in case it becomes a program.
 	atHome := truncates || kind == writing && p.found.inBase() || p.more != nil && p.more.opensAtHome
 	if !atHome {
-		a, err := s.acquire(t, &p.ask, p.found, wanted(flags))
+		a, err := s.acquire(t, &p.ask, p.found, p.wanted(flags))
 		if err != nil {
 			return caps.Ticket{}, err
 		}

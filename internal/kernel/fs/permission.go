@@ -73,9 +73,9 @@ func (p *Path) mayOpen(t *node.Task, flags uint32) error {
 	return p.checks().file.of(func() error {
 		access := cred.OpenAccess(flags)
 		if flags&abi.O_NOATIME == 0 || p.found.Volume.computed() {
-			return p.permit(t, p.found, access, wanted(flags))
+			return p.permit(t, p.found, access, p.wanted(flags))
 		}
-		file, err := p.ownership(t, p.found, wanted(flags))
+		file, err := p.ownership(t, p.found, p.wanted(flags))
 		if err == nil {
 			err = p.caller.Credentials.Permit(file, access)
 		}

@@ -55,6 +55,9 @@ func (p *Path) Access(t *node.Task, mode uint32) error {
 
 func (p *Path) permitOnHost(t *node.Task, mode uint32) error {
 	a, err := part.Of(t.Node).attributesOf(t, &p.ask, p.found)
+	if err == nil && p.found.Volume.Offline {
+		err = p.checkCached(t, &a)
+	}
 	return cmp.Or(err, a.permitOnHost(mode))
 }
 

@@ -49,6 +49,8 @@ func unnamed(file Ref) *regular {
 func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if err := f.awaitTrust(t, c); err != nil {
 		return nil, err
+	} else if v := &f.opened.Volume; v.readsAppends(c.Flags) {
+		return node.Do[[]byte](t, &c.Ask, v.Anchor, &readAppended{f.opened.Inode, c.Offset, size})
 	}
 	data, err := part.Of(t.Node).read(t, c, f.opened.Node, size)
 	f.noteFirstRead(t.Node, err)
@@ -57,7 +59,7 @@ func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 
 // Peek implements caps.Peeker, for a few bytes of a file that is homed here.
 func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
-	if f.opened.Inode.Home != n.ID || !f.opened.Volume.writable() || f.unread || !isTrusted(n, &f.opened.Volume) {
+	if f.opened.Inode.Home != n.ID || !f.opened.Volume.writable() || f.unread || f.opened.Volume.Offline || !isTrusted(n, &f.opened.Volume) {
 		return nil, false
 	}
 	in := part.Of(n).inodes.Look(f.opened.Inode)

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
-	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/storage/image"
@@ -173,13 +172,7 @@ func (r Remains) shard(home node.ID, dir Ref) *shard {
 // Appended returns what jobs have appended to a file that is Unfetched, as far as its host has not confirmed that.
 func (r Remains) Appended(f Node) (data []byte) {
 	if n := r[f.Volume.Anchor]; n != nil {
-		for _, folder := range gatewayPart.Of(n).folders {
-			for number := folder.journal.answered + 1; number <= folder.journal.last; number++ {
-				if c := folder.journal.changes.Look(number); c.files[0] == f.Inode && c.message.Op == foldermsg.Append {
-					data = append(data, c.message.Unpacked().Data...)
-				}
-			}
-		}
+		data = gatewayPart.Of(n).appendedTo(f.Inode)
 	}
 	if d := writerPart.Of(r[f.Inode.Home]).dirty[f.Inode]; d != nil {
 		data = append(data, d.next.tail...)
