@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// An absence is a shell whose client has been killed while it waits to run a script.
+// An absence is a shell whose client and server have been killed while it waits to run a script.
 type absence struct {
 	*shell
 	machine *machine
@@ -20,23 +20,44 @@ type absence struct {
 func (m *machine) leave(t *testing.T, dir, first, second string) absence {
 	t.Helper()
 	a := absence{m.shell(t, "--dir", dir), m, "/tmp/" + rand.Text()}
-	a.send("mkfifo " + a.pipe + " " + a.pipe + ".done; " + first + "; echo ready; read x <" + a.pipe + "; " + second + "; echo >" + a.pipe + ".done")
+	a.send("mkfifo " + a.pipe + "; " + first + "; echo ready; read x <" + a.pipe + "; " + second + "; : >" + a.pipe + ".done")
 	a.await("ready")
 	a.kill()
 	eventually(func() bool { return !m.listing(a.shell).Attached })
 	return a
 }
 
-// run returns when the second script has ended. The job that starts it has no folder.
+// run lets the second script begin, and wants it to wait for its folder. The job that starts it has no folder.
 func (a absence) run() {
 	a.t.Helper()
-	a.machine.job(a.t, "echo >"+a.pipe+"; read x <"+a.pipe+".done").ends(0)
+	time.Sleep(trustSpan)
+	a.machine.job(a.t, "echo >"+a.pipe).ends(0)
+	a.machine.awaitBlocked(a.shell)
+	a.machine.job(a.t, "test ! -e "+a.pipe+".done").ends(0)
 }
 
-// collect attaches, and checks the job's status and that stderr has each of some words.
-func (a absence) collect(status int, words ...string) {
+// trustSpan is for how long the chip uses what it has of a folder whose server is silent.
+const trustSpan = time.Second
+
+func (m *machine) awaitBlocked(sh *shell) {
+	sh.t.Helper()
+	waitUntil(sh.t, "the job is blocked for its folder", func() bool {
+		job := m.listing(sh)
+		return job.State == "blocked" && job.WaitsFor == "folder"
+	})
+}
+
+// resume attaches, and returns when the second script has succeeded.
+func (a absence) resume() {
 	a.t.Helper()
 	a.machine.attach(a.shell)
+	a.done()
+}
+
+// collect resumes, and checks the job's status and that stderr has each of some words.
+func (a absence) collect(status int, words ...string) {
+	a.t.Helper()
+	a.resume()
 	a.exits(status, words...)
 }
 
@@ -52,64 +73,18 @@ func expectKept(t *testing.T, dir string, said *transcript, texts ...string) {
 	}
 }
 
-// These test lines 6 and 7 of the contract in docs/folders.md. With --connect, a folder is out of reach once its client has gone.
-func TestAJobGoesOnWithoutItsFolder(t *testing.T) {
+// These test lines 6 and 7 of the contract in docs/folders.md. The host acts while the folder is out of reach, and the job
+// after that. So the job must wait, and the outcome must be that of the same three scripts on Linux.
+func TestAJobWaitsForItsFolder(t *testing.T) {
 	t.Parallel()
+	const (
+		files    = "mkdir dir; echo olds >file; touch -d @1000 file"
+		makefile = `printf 'product: source\n\tcp source product\n' >Makefile; echo old >source; touch -d @1000 source; cp -p source product`
+		add      = `flock lock sh -c 'read n <count; echo $((n + 1)) >count'`
+		cache    = "ls -lR >/dev/null; grep -rs . >/dev/null || :; "
+		list     = `find . -printf '%p %M %n %l\n' | sort; find . -type f -exec cksum {} + | sort`
+	)
 	tests := map[string]func(*testing.T, *machine){
-		"its changes are applied once": func(t *testing.T, m *machine) {
-			const before = "mkdir -p d/e gone; echo a >d/e/a; echo one >log; echo x >gone/x"
-			const script = "cat d/e/a >>log; mv d moved; rm -r gone; mkdir new; seq 100000 >new/f; sync new/f; ln new/f g; ln -s g link; chmod 600 log; echo >tmp; rm tmp"
-			const list = `find . -printf '%p %M %n %l\n' | sort; find . -type f -exec cksum {} + | sort`
-			dir := folderWith(t, before)
-			job := m.leave(t, dir, "echo two >>log", script)
-			job.run()
-			job.collect(0)
-			expect(t, "the folder", onHost(t, dir, list), onHost(t, t.TempDir(), before+"; echo two >>log; "+script+"; "+list))
-		},
-		"its own changes through two links do not conflict": func(t *testing.T, m *machine) {
-			dir := folderWith(t, "mkdir d; echo 1 >a; ln a d/b")
-			job := m.leave(t, dir, ":", "rm a; echo 2 >>d/b; rm d/b")
-			job.run()
-			job.collect(0)
-			expect(t, "the folder", onHost(t, dir, "find ."), ".\n./d\n")
-		},
-		"appends do not conflict": func(t *testing.T, m *machine) {
-			dir := folderWith(t, "echo old >log")
-			job := m.leave(t, dir, ":", "echo job >>log")
-			onHost(t, dir, "echo host >>log")
-			job.run()
-			job.collect(0)
-			expect(t, "the folder", onHost(t, dir, "grep -r ."), "log:old\nlog:host\nlog:job\n")
-		},
-		"nor do edits of what it has not used": func(t *testing.T, m *machine) {
-			dir := folderWith(t, "echo old >a; echo old >notes")
-			job := m.leave(t, dir, ":", "cp a b")
-			onHost(t, dir, "echo new >notes")
-			job.run()
-			job.collect(0)
-			expect(t, "the folder", onHost(t, dir, "grep -r . | sort"), "a:old\nb:old\nnotes:new\n")
-		},
-		"a source that it read had changed": func(t *testing.T, m *machine) {
-			dir := folderWith(t, "echo old >source")
-			job := m.leave(t, dir, ":", "cp source product")
-			onHost(t, dir, "echo new >source")
-			job.run()
-			job.collect(125, "source")
-		},
-		"a source that make only looked at had changed": func(t *testing.T, m *machine) {
-			dir := folderWith(t, `printf 'product: source\n\tcp source product\n' >Makefile; echo old >source; touch -d @1000 source; cp -p source product`)
-			job := m.leave(t, dir, ":", "make")
-			onHost(t, dir, "echo new >source")
-			job.run()
-			job.collect(125, "source")
-		},
-		"a name that it looked for had come": func(t *testing.T, m *machine) {
-			dir := t.TempDir()
-			job := m.leave(t, dir, ":", "test -e config || echo plain >product")
-			onHost(t, dir, "echo >config")
-			job.run()
-			job.collect(125, dir)
-		},
 		"a file that it had locked has changed": func(t *testing.T, m *machine) {
 			dir := folderWith(t, "echo old >table")
 			job := m.leave(t, dir, "exec 4>>table; flock 4", "echo job >>table")
@@ -118,38 +93,40 @@ func TestAJobGoesOnWithoutItsFolder(t *testing.T) {
 			job.collect(125, "table")
 			expectKept(t, dir, &job.stderr, "host", "job")
 		},
-		"a new lock waits": func(t *testing.T, m *machine) {
-			dir := folderWith(t, "echo 0 >count; : >lock")
-			const add = `flock lock sh -c 'read n <count; echo $((n + 1)) >count'`
-			job := m.leave(t, dir, ":", add)
-			m.job(t, "echo >"+job.pipe).ends(0)
-			onHost(t, dir, add)
-			m.attach(job.shell)
-			m.job(t, "read x <"+job.pipe+".done").ends(0)
-			job.exits(0)
-			expect(t, "the count", onHost(t, dir, "cat count"), "2\n")
-		},
 	}
-	for name, c := range map[string]struct{ host, job string }{
-		"both write a file":                  {"echo host >file", "echo job >file"},
-		"the host keeps the size and time":   {"echo host >file; touch -d @1000 file", "echo job >file"},
-		"both replace a file":                {"echo host >new; mv new file", "echo job >tmp; mv tmp file"},
-		"both make a file":                   {"echo host >fresh", "echo job >fresh"},
-		"the job removes an edited file":     {"echo host >file", "rm file"},
-		"the job removes a filled directory": {"echo host >dir/fresh", "rmdir dir"},
-		"the host removes a directory":       {"rmdir dir; echo host >dir", "echo job >dir/fresh"},
-		"a file meets a directory":           {"mkdir fresh; echo host >fresh/file", "echo job >fresh"},
+	for name, c := range map[string]struct{ before, host, job string }{
+		"its changes are applied once": {
+			"mkdir -p d/e gone; echo a >d/e/a; echo one >log; echo x >gone/x", ":",
+			"cat d/e/a >>log; mv d moved; rm -r gone; mkdir new; seq 100000 >new/f; sync new/f; ln new/f g; ln -s g link; chmod 600 log; echo >tmp; rm tmp",
+		},
+		"it changes a file through two links": {"mkdir d; echo 1 >a; ln a d/b", ":", "rm a; echo 2 >>d/b; rm d/b"},
+		"both append":                         {"echo old >log", "echo host >>log", "echo job >>log"},
+		"the host edits what it does not use": {"echo old >a; echo old >notes", "echo new >notes", "cp a b"},
+		"a source has changed":                {"echo old >source", "echo new >source", "cp source product"},
+		"a source of make has changed":        {makefile, "echo new >source", "make -s"},
+		"a name that it looks for has come":   {":", "echo >config", "test -e config || echo plain >product"},
+		"both count under a lock":             {"echo 0 >count; : >lock", add, add},
+		"both write a file":                   {files, "echo host >file", "cp file saw; echo job >file"},
+		"the host keeps the size and time":    {files, "echo host >file; touch -d @1000 file", "cp file saw; echo job >file"},
+		"both replace a file":                 {files, "echo host >new; mv new file", "cp file saw; echo job >tmp; mv tmp file"},
+		"both make a file":                    {files, "echo host >fresh", "(set -C; echo job >fresh) || echo lost >said"},
+		"both take a lock file":               {":", "echo host >>log; set -C; : >lock", "echo job >>log; (set -C; : >lock) || echo lost >said"},
+		"the job removes an edited file":      {files, "echo host >file", "cp file saw; rm file"},
+		"the job removes a filled directory":  {files, "echo host >dir/fresh", "rmdir dir || echo full >said"},
+		"the host removes a directory":        {files, "rmdir dir; echo host >dir", "(echo job >dir/fresh) || echo gone >said"},
+		"a file meets a directory":            {files, "mkdir fresh; echo host >fresh/file", "(echo job >fresh) || echo taken >said"},
+		"both go for names": {
+			"touch ticket a b", "mkdir lock; rm ticket; ln a linked; mv b moved",
+			"for try in 'mkdir lock' 'rm ticket' 'ln a linked' 'mv b moved'; do $try || echo $try >>lost; done",
+		},
 	} {
 		tests[name] = func(t *testing.T, m *machine) {
-			dir := folderWith(t, "mkdir dir; echo olds >file; touch -d @1000 file")
-			job := m.leave(t, dir, ":", c.job)
+			dir := folderWith(t, c.before)
+			job := m.leave(t, dir, cache+"echo two >>log", c.job)
 			onHost(t, dir, c.host)
 			job.run()
-			job.collect(125)
-			expectKept(t, dir, &job.stderr, "host")
-			if strings.Contains(c.job, "echo job") {
-				expectKept(t, dir, &job.stderr, "job")
-			}
+			job.collect(0)
+			expect(t, "the folder", onHost(t, dir, list), onHost(t, t.TempDir(), c.before+"; echo two >>log; ("+c.host+"); { "+c.job+"; } 2>/dev/null; "+list))
 		}
 	}
 	subtests(tests)(t, remoteMachine(t))
@@ -220,18 +197,18 @@ func TestEachChangeReachesTheHostOnce(t *testing.T) {
 	})
 }
 
-// The job has made all its changes while it had no client, so the next is killed in the midst of applying them.
-func TestAClientIsKilledWhileItAppliesChanges(t *testing.T) {
+// Each server is killed in the midst of the job's changes.
+func TestServersAreKilledWhileTheyApplyChanges(t *testing.T) {
 	t.Parallel()
 	m, dir := remoteMachine(t), folderWith(t, "for i in $(seq 1000 2999) big; do echo old >$i; done")
 	job := m.leave(t, dir, ":", "for i in [12]*; do echo new >>$i; done; yes | head -c 60000000 >big")
 	job.run()
 	for _, name := range []string{"1000", "2000", "big"} {
-		client := begin(t, m.client(t, false, "attach", m.listing(job.shell).ID.String()))
+		m.attach(job.shell)
 		for wait := within(t, 1); wait.Err() == nil && must(os.Stat(dir+"/"+name))(t).Size() <= int64(len("old\n")); {
 			time.Sleep(100 * time.Microsecond)
 		}
-		client.kill()
+		job.kill()
 	}
 	job.collect(0)
 	expect(t, "the folder", onHost(t, dir, "ls -A | wc -l; cat [12]* | paste - - | uniq -c | xargs; yes | head -c 60000000 | cmp - big"), "2001\n2000 old new\n")

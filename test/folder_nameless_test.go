@@ -70,9 +70,12 @@ func TestAnOpenFileIsRemovedWhileThereIsNoServer(t *testing.T) {
 		"by the job, and the host reads it": func(t *testing.T, _ *machine) {
 			dir := t.TempDir()
 			job := leave(t, dir, "rm a; echo 3 >&4")
-			defer holdOnHost(t, dir, "3<a")()
+			onHostToo := must(os.Open(dir + "/a"))(t)
+			defer onHostToo.Close()
 			job.run()
-			job.collect(125, "both had a file open", dir+"/a")
+			job.resume()
+			expect(t, "what the host reads", string(must(io.ReadAll(onHostToo))(t)), "2\n3\n")
+			job.exits(0)
 		},
 		"by the job, which alone has it": func(t *testing.T, _ *machine) {
 			for _, setUp := range []string{":", ": >a"} {

@@ -107,24 +107,6 @@ func TestFilesThatBothMakeAtOnceDoNotConflict(t *testing.T) {
 
 func TestBothWinningANameWithNoServerIsAConflict(t *testing.T) {
 	t.Parallel()
-	t.Run("the client has gone", func(t *testing.T) {
-		t.Parallel()
-		dir := t.TempDir()
-		job := remoteMachine(t).leave(t, dir, "ls", "echo job >>log; (set -C; : >lock)")
-		onHost(t, dir, "echo host >>log; set -C; : >lock")
-		job.run()
-		job.collect(125, "lock was made both")
-		expect(t, "the folder", onHost(t, dir, "grep -r ."), "log:host\nlog:job\n")
-	})
-	t.Run("the client has gone, and the calls are no opens", func(t *testing.T) {
-		t.Parallel()
-		const both = "mkdir lock; rm ticket; ln a linked; mv b moved"
-		dir := folderWith(t, "touch ticket a b")
-		job := remoteMachine(t).leave(t, dir, "ls", both)
-		job.run()
-		onHost(t, dir, both)
-		job.collect(125, "lock was made both", "ticket was removed both", "linked was made both", "b was moved both")
-	})
 	for call, said := range map[string]string{`mkdir "lock"`: "lock was made both", `unlink "ticket"`: "ticket was removed both"} {
 		t.Run("the server dies in "+call, func(t *testing.T) {
 			t.Parallel()

@@ -13,15 +13,16 @@ import (
 func TestAJobKeepsItsLockThroughAnAbsence(t *testing.T) {
 	t.Parallel()
 	m, dir := remoteMachine(t), folderWith(t, ": >lock")
-	job := m.leave(t, dir, "exec 7<lock; flock 7; mkfifo /tmp/alone$$ /tmp/back$$; echo $$ >pid",
-		"echo held >log; echo >/tmp/alone$$; read x </tmp/back$$; flock -u 7; flock lock echo again >>log")
+	job := m.leave(t, dir, "exec 7<lock; flock 7; mkfifo /tmp/back$$; echo $$ >pid",
+		"echo held >log; read x </tmp/back$$; flock -u 7; flock lock echo again >>log")
 	pid := onHost(t, dir, "tr -d '\n' <pid")
-	m.job(t, "echo >"+job.pipe+"; read x </tmp/alone"+pid).ends(0)
+	job.run()
 	m.attach(job.shell)
 	if !eventually(func() bool { return hostLocks(t, dir) != "" }) {
 		t.Fatal("the lock was not taken again")
 	}
-	m.job(t, "echo >/tmp/back"+pid+"; read x <"+job.pipe+".done").ends(0)
+	m.job(t, "echo >/tmp/back"+pid).ends(0)
+	job.done()
 	job.exits(0)
 	expect(t, "the log", onHost(t, dir, "cat log"), "held\nagain\n")
 }

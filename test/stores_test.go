@@ -24,8 +24,9 @@ type cluster struct {
 	hosts     []*rig.Chip
 	running   []*session
 	addresses []string
-	oneStore  bool     // all share that of the first
-	flags     []string // for every host
+	oneStore  bool       // all share that of the first
+	flags     []string   // for every host
+	home      rig.Binary // with the store that all have, if they do not get their own
 }
 
 // newCluster returns when the chip is ready. It has the bare image.
@@ -40,6 +41,9 @@ func (c *cluster) found(count int, file string) *cluster {
 	t.Cleanup(func() { eventually(func() bool { return len(processesNaming(c.root+"/")) == 0 }) })
 	for i := range count {
 		c.hosts = append(c.hosts, &rig.Chip{Binary: rookery(t).With(store.HomeVariable, c.store(i)), State: fmt.Sprint(c.root, "/", i, "/state")})
+		if c.home.Path != "" {
+			c.hosts[i].Binary = c.home
+		}
 		c.addresses = append(c.addresses, freeAddress(t))
 		file += hostEntry(i, c.addresses[i])
 	}

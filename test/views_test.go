@@ -130,16 +130,16 @@ func TestAnotherImageOnManyHosts(t *testing.T) {
 	begin(t, on(t, hosts[2], "exec", "cat", "/etc/which")).ends(1)
 }
 
-func TestVisitingAJobWhoseFolderIsOutOfReach(t *testing.T) {
+func TestVisitingADetachedJobOfAClientThatConnects(t *testing.T) {
 	t.Parallel()
 	_, _, addresses, key := startHostsOf(t, equalCores(3))
-	laptop, dir, copies := rookery(t).With("ROOKERY_HOME", t.TempDir()), t.TempDir(), t.TempDir()
+	laptop, dir, copies := rookery(t).With("ROOKERY_HOME", laptopStore(t)), t.TempDir(), t.TempDir()
 	outside := func(command string, args ...string) *exec.Cmd {
 		return laptop.Command(within(t, 1), append([]string{command, "--connect", addresses[1], "--key", key}, args...)...)
 	}
 	onHost(t, dir, "echo host >first")
 	run(t, outside("exec", "--detach", "--name", "j", "--dir", dir, "sh", "-c", "read x </dev/ptmx"))
-	expect(t, "what a visitor sees", begin(t, outside("exec", "--in", "j", "sh", "-c", "echo visitor >made; cat first")).ends(0, "out of reach"), "host\n")
+	expect(t, "what a visitor sees", run(t, outside("exec", "--in", "j", "sh", "-c", "echo visitor >made; cat first")), "host\n")
 	run(t, outside("cp", "j:made", copies))
 	run(t, outside("cp", copies+"/made", "j:copied"))
 	run(t, outside("kill", "j"))

@@ -118,23 +118,27 @@ class Errands:
         shutil.rmtree(top)
 
     async def conflict(self):
-        """A job whose folder is out of reach changes the same names as the host. Or it moves a file between two mounts of one folder."""
+        """A job whose folder is out of reach copies and changes the names that the host has just changed. Or it moves a file between two mounts of one folder."""
         top, names = self._folder("sub"), random.sample(["written", "removed", "made", "sub/written"], random.randint(1, 4))
         mine, jobs = {name: token() for name in names}, {name: token() for name in names if name != "removed"}
         for name in ("written", "removed", "sub/written", "program"): write(f"{top}/{name}", "old")
         if twice := random.random() < 0.2:
             write(f"{top}/sub/moved", moved := token())
             mine, jobs, text = {}, {"moved": moved}, "mv /out/moved sub/moved"
-        else: text = "; ".join([f"printf {t} >{name}" for name, t in jobs.items()] + ["rm removed", "chmod 6755 program"])
+        else: text = "; ".join([f"cp {name} {name}.seen" for name in names] + [f"printf {t} >{name}" for name, t in jobs.items()] + ["rm removed", "chmod 6755 program"])
         id = self.history.begin("conflict", mine=mine, jobs=jobs)
-        go, machine = f"/tmp/{token()}", self.rig.outsider  # its client serves its folders
+        go, machine = f"/tmp/{token()}", self.rig.outsider
         wait = lambda path: f"until rm {path} 2>/dev/null; do sleep 0.1; done"
-        client = await self._begin(machine, ["--dir", top] + ["--mount", f"{top}/sub:/out"] * twice, f"echo started; {wait(go)}; {text}; touch {go}.done")
+        client = await self._begin(machine, ["--dir", top] + ["--mount", f"{top}/sub:/out"] * twice, f"grep -r . >/dev/null; echo started; {wait(go)}; {text}; touch {go}.done")
         slay(client), await client.wait()
+        send(signal.SIGSTOP, servers := machine.processes(role="_folders"))
         for name, t in mine.items(): write(f"{top}/{name}", t, random.choice([None, LONG_AGO]))
-        await self._sh(self.anywhere(), [], f"touch {go}; {wait(go + '.done')}")
+        await asyncio.sleep(1.5)  # the chip trusts what it has for a second
+        early = (await self._sh(self.anywhere(), [], f"touch {go}; sleep 2; ls {go}.done"))["status"] == 0
+        send(signal.SIGCONT, servers)
+        await self._sh(self.anywhere(), [], f"touch {go}; {wait(go + '.done')}; rm -f {go}")
         status, out, said = await machine.ask("attach", await find(self.rig, client.tag, self.anywhere))
-        seen = dict(status=status, out=out, said=said)
+        seen = dict(status=status, out=out, said=said, early=early)
         self.history.end(id, **seen, files=texts(top), mode=os.stat(f"{top}/program").st_mode)
         shutil.rmtree(top)
 

@@ -178,35 +178,3 @@ func TestALockIsKeptOnlyIfItHasHadNoBreak(t *testing.T) {
 		})
 	}
 }
-
-// The host changes a file while there is no server, and the job then opens it.
-func TestAnOpenIsNoReadIfALockBringsTheNewBytes(t *testing.T) {
-	for _, flags := range []uint32{abi.O_RDWR, abi.O_RDWR | abi.O_CREAT} {
-		for _, readsFirst := range []bool{false, true} {
-			oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
-				c.wantText(2, "/a/f", "old")
-				c.rest()
-				c.kill(s)
-				c.host.write("f", "host")
-				c.rest()
-				file := c.must(2, c.path("/a/f").opening(flags)).(caps.Ticket)
-				want, problem := "host", ""
-				if readsFirst {
-					c.must(2, using(file, &caps.Read{Size: 1}))
-					want, problem = "ost", "went on to read the old version"
-				}
-				lock := c.Start(2, using(file, &Flock{Type: abi.F_WRLCK, Wait: true}))
-				c.rest()
-				c.attach(s)
-				if !c.finishes(lock) || lock.Err != nil {
-					t.Fatal("the lock was not given: ", lock.Err)
-				}
-				if got := c.must(2, using(file, &caps.Read{Size: 10})); got != want {
-					t.Errorf("read %q under the lock, want %q", got, want)
-				}
-				c.wantProblem(problem)
-				file.Drop(c.Nodes[2])
-			})
-		}
-	}
-}

@@ -108,6 +108,14 @@ func main() {
 		write("/tmp/fetched", "")
 		await("/tmp/go")
 		fmt.Fprint(must(os.OpenFile(args[0], os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)), args[1])
+	case "count": // it notes how many of its lines have been confirmed
+		log := must(os.OpenFile("log", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644))
+		for i := 1; ; i++ {
+			must(fmt.Fprintln(log, i))
+			write("/tmp/next", fmt.Sprint(i))
+			check(os.Rename("/tmp/next", "/tmp/confirmed"))
+			time.Sleep(5 * time.Millisecond)
+		}
 	case "hold-and-change":
 		appended := must(os.OpenFile("appended", os.O_WRONLY|os.O_APPEND, 0))
 		open := func(name string) *os.File { return must(os.OpenFile(name, os.O_RDWR, 0)) }
