@@ -136,23 +136,3 @@ func TestAllFoldersOfAJobAreOneTreeAfterAStandIn(t *testing.T) {
 	const script = "for i in $(seq 20); do echo $i >sub/f; read got </sub/f; test $got = $i; done"
 	run(t, boundByModes(t, m.command(t, script, "--dir", dir, "--mount", dir+"/sub:/sub")))
 }
-
-func TestADetachedJobIsSentItsFolderThoughAnotherClientServesThat(t *testing.T) {
-	t.Parallel()
-	m := remoteMachine(t)
-	for _, other := range []string{"lives", "dead"} {
-		t.Run(other, func(t *testing.T) {
-			dir, gate := t.TempDir(), "/tmp/"+other
-			first := m.shell(t, "--dir", dir)
-			if first.do(":"); other == "dead" {
-				first.kill()
-			}
-			onHost(t, dir, "mkdir new; echo text >new/a; seq 100000 >large")
-			m.detach(t, "g="+gate+"; until [ -e $g ]; do sleep 0.1; done; cat new/a large | wc -l >$g.n; mv $g.n $g.read", dir)
-			if other == "lives" {
-				first.exits(0)
-			}
-			expect(t, "the lines", m.job(t, "g="+gate+"; : >$g; until [ -e $g.read ]; do sleep 0.1; done; cat $g.read").ends(0), "100001\n")
-		})
-	}
-}

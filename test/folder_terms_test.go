@@ -3,9 +3,11 @@ package test
 import (
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"rookery/internal/harness/need"
 )
@@ -130,14 +132,18 @@ func TestANewDirectoryGetsNoChangesOfARemovedOneWithItsNumber(t *testing.T) {
 	for _, name := range []string{"old", "low"} {
 		m.detach(t, "until [ -e /tmp/go ]; do sleep 0.1; done; : >product; : >/tmp/"+name, dir+"/"+name)
 	}
-	m.job(t, ": >/tmp/go; until [ -e /tmp/old -a -e /tmp/low ]; do sleep 0.1; done").ends(0)
+	time.Sleep(trustSpan)
+	m.job(t, ": >/tmp/go").ends(0)
+	waitUntil(t, "both wait", func() bool {
+		return !slices.ContainsFunc(jobsOf(t, m.chip), func(job listedJob) bool { return job.State != "blocked" })
+	})
 	onHost(t, dir, "touch low")
-	expect(t, "a folder that has only been copied up", m.job(t, "ls", "--dir", dir+"/low").ends(0), "product\n")
+	expect(t, "a folder that has only been copied up", m.job(t, "until [ -e /tmp/low ]; do sleep 0.1; done; ls", "--dir", dir+"/low").ends(0), "product\n")
 	reused := strings.TrimSpace(onHost(t, dir, "n=$(stat -c %i old); rmdir old; mkdir $(seq 100); find . -inum $n"))
 	if reused == "" {
 		t.Skip("the number has not been used again")
 	}
-	expect(t, "the new directory", m.job(t, "ls", "--dir", dir+"/"+reused).ends(0)+onHost(t, dir, "ls "+reused), "")
+	expect(t, "the new directory", m.job(t, "sleep 1; ls; test ! -e /tmp/old", "--dir", dir+"/"+reused).ends(0)+onHost(t, dir, "ls "+reused), "")
 }
 
 // There a directory's handle has no generation. A client with other ids than the chip's starts its own server, which ends with its files.
@@ -156,18 +162,20 @@ func TestDirectoriesAreToldApartOnTheOverlayOfAUserNamespace(t *testing.T) {
 		"$0" up --kernels 3 --durability crash --image ` + imageName + ` >&2
 		trap '"$0" down' EXIT
 		mkdir all/old; number=$(stat -c %i all/old)
-		job mkfifo /tmp/old /tmp/low /tmp/old.done /tmp/low.done
+		job mkfifo /tmp/old /tmp/low /tmp/old.begun /tmp/low.begun /tmp/low.done
 		for name in old low; do
-			job --detach --name $name --dir all/$name sh -c "read x </tmp/$name; : >product; echo >/tmp/$name.done" >&2
+			job --detach --name $name --dir all/$name sh -c "echo >/tmp/$name.begun; read x </tmp/$name; : >product; echo >/tmp/$name.done" >&2
+			job cat /tmp/$name.begun >&2
 			rm -r chip/servers; while grep -qsaP "$PWD/chip\0--background" /proc/[0-9]*/cmdline; do sleep 0.1; done
-			job sh -c "echo >/tmp/$name; read x </tmp/$name.done"
+			job sh -c "sleep 1; echo >/tmp/$name"
 		done
 		touch all/low
-		echo copied up: $(job --dir all/low ls)
+		echo copied up: $(job --dir all/low sh -c 'read x </tmp/low.done; ls')
 		rmdir all/old; mkdir $(seq -f all/%g 1000); reused=$(find all -inum $number)
-		echo new: $(job --dir ${reused:-all/1} sh -c ': >own; ls'; ls ${reused:-all/1})
+		echo from above: $(job --dir all ls -A $(basename ${reused:-1}))
+		echo new: $(job --dir ${reused:-all/1} sh -c ': >own; sleep 1; ls'; ls ${reused:-all/1})
 		mkdir copy; "$0" attach --dir copy old </dev/null
 		echo collected: $(ls copy)`
 	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path)
-	expect(t, "the folders", run(t, in(root, cmd)), "copied up: product\nnew: own own\ncollected: product\n")
+	expect(t, "the folders", run(t, in(root, cmd)), "copied up: product\nfrom above:\nnew: own own\ncollected: product\n")
 }

@@ -106,7 +106,7 @@ func TestABuildInAVolumeGoesOnWithoutItsClientsHost(t *testing.T) {
 	dir := folderWith(t, `printf 'all: a.out b.out\n%%.out: %%.in\n\t@: >/tmp/begun; until [ -e /tmp/go ]; do sleep 0.1; done; cp $< $@; echo $@\n' >Makefile
 		echo a >a.in; echo b >b.in; touch -d @1000 *`)
 	build := func(m *machine) {
-		run(t, m.client(t, false, "exec", "--volume", "ws:/work", "--mount", dir+":/src:ro", "--", "cp", "-au", "/src/.", "/work"))
+		run(t, m.client(t, false, "exec", "--volume", "ws:/work", "--mount", dir+":/src:ro", "--", "cp", "-Ru", "/src/.", "/work"))
 		run(t, m.client(t, false, "exec", "--volume", "ws:/work", "--cwd", "/work", "--detach", "--name", "build", "--", "make"))
 	}
 	collect := func(m *machine) string {
@@ -117,9 +117,9 @@ func TestABuildInAVolumeGoesOnWithoutItsClientsHost(t *testing.T) {
 	build(lost)
 	other.job(t, "until [ -e /tmp/begun ]; do sleep 0.1; done").ends(0)
 	c.kill(0)
+	onHost(t, dir, "echo new >b.in") // which is older than the first run's product
 	other.job(t, ": >/tmp/go").ends(0)
 	expect(t, "what the first run has made", collect(other), "a.out\nb.out\n")
-	onHost(t, dir, "echo new >b.in")
 	build(other)
 	expect(t, "what the second run has made", collect(other), "b.out\n")
 	expect(t, "the products", onHost(t, back, "cat a.out b.out"), "a\nnew\n")

@@ -3,13 +3,13 @@
 // The job opens the name for appends, makes it with O_EXCL, or removes it. Its call is awaited. The host makes the name
 // with O_EXCL, and then may write the file, or else removes the name. The server looks, and then acts, with the host free to come between.
 // It may die at any step. The next has the ledger, which says whether the change was begun. The job waits for that one,
-// unless the folder is deserted: then it is told that it has won.
+// however long that takes. Only if it is killed meanwhile does its change count as won.
 // What a server makes for O_EXCL has a mark, until the ledger has its id. An unlink leaves a witness, which is a mark too.
 // A plain removal leaves none: it stands for rmdir and rename, and for an unlink on another mount than the ledger's.
 // A deputy makes that, and writes a receipt, unless it is killed together with the server.
 //
 // Properties:
-//   - Both win the name only if the folder was deserted, or a deputy was killed. The job then ends with a Problem.
+//   - Both win the name only if the job was killed in its call, or a deputy was killed. The job then ends with a Problem.
 //   - No mark is left.
 //   - A file that the host has made keeps its name beside an open, since the two may be about to lock it.
 //   - There is no Problem unless both have won, or a deputy was killed.
@@ -64,7 +64,7 @@ type state struct {
 	problem, moved                 bool
 	marked, idKnown                bool
 	calling, receipt, deputyKilled bool
-	deserted, inDoubt              bool
+	killed, inDoubt                bool
 }
 
 func next(x *search.Stepper[state]) {
@@ -80,10 +80,10 @@ func next(x *search.Stepper[state]) {
 	}
 	if s.step != done {
 		x.Try(search.Step{Format: "the server dies"}, (*state).die)
-		x.Try(search.Step{Format: "the folder is deserted"}, func(t *state) {
+		x.Try(search.Step{Format: "the server dies, and the call is killed"}, func(t *state) {
 			t.die()
 			t.assume()
-			t.deserted = true
+			t.killed = true
 		})
 	}
 	if !s.hostDone {
@@ -161,7 +161,7 @@ func (s *state) act() {
 func settle(s *state) (fault string) {
 	both := s.jobWon && s.hostWon
 	switch {
-	case both && !s.deserted && !s.deputyKilled:
+	case both && !s.killed && !s.deputyKilled:
 		return "both have won the name, though a server could have told"
 	case both && s.step == done && !s.problem:
 		return "both have won the name, and nobody is told"

@@ -10,8 +10,7 @@ import (
 	"rookery/internal/machine"
 )
 
-// An export takes along what the gateway would need if a folder's server came back: the whole of the files that a conflict would
-// have it send again, and what jobs have used in the server's absence.
+// An upgrade takes along the changes that a folder has not synced, and the whole of the files that a conflict would have the gateway send again.
 
 func init() {
 	codec.Register((*tellBacklogs)(nil), (*tellPart)(nil), (*readPart)(nil))

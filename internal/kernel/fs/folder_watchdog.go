@@ -7,7 +7,7 @@ import (
 )
 
 // An attachment whose client is paused or cut off takes minutes to expire, and so does one from before the chip was last stopped.
-// Jobs must not wait that long for a folder. So while anything waits for a server it is pinged, and dismissed if it stays silent.
+// A call that is killed must not wait that long, and nor must a server that stands by. So while anything waits for a server it is pinged, and dismissed if it stays silent.
 
 func init() { codec.Register((*watchdog)(nil)) }
 

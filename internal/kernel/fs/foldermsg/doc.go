@@ -41,6 +41,7 @@
 //
 // # What the chip knows
 //
+// A kernel uses what it has for a second after a question was put that the server has answered. If no other has been, it has a Brief Check put.
 // The chip remembers every Listing for as long as the folder has a server. The server remembers what it has told, with the
 // effects of the chip's own changes (a directory that the chip made counts as listed), and watches those directories and the mounts among them.
 // When they differ from the host it sends a Listing of the differences, within 50 ms, in the order of the host's changes.
@@ -61,9 +62,6 @@
 // about, present or not, until it says otherwise by a Listing with an Errno. A job relies on that for what the watch of a directory
 // cannot miss: names that are absent, links, and watched directories. It has any other looked at again, by List or with its Check.
 //
-// A server that can be lost apart from the chip fetches ahead: before it answers any job's first Check it sends a whole Listing of every
-// directory, unasked, and gives Content in every Entry from then on.
-//
 // Bytes go to the chip by hash. Before a message names a hash, that is in the chip's store, as safely as the chip keeps its logs.
 // It stays there while the chip could read it or replay a read of it.
 //
@@ -74,7 +72,7 @@
 // not as the change presumes: a name stands for another file than its Target has, or for none, or its directory is another.
 // The gateway then lists those names and tries again. Versions do not matter to an awaited change.
 //
-// Changes of bytes and attributes are written behind, up to 25 ms late, and so are all changes while no server is expected. Those have
+// Changes of bytes and attributes are written behind, up to 25 ms late, and so is a change of a name whose caller was killed while no server had it. Those have
 // happened on the chip, and cannot fail:
 //
 //   - If one would overwrite, cut, remove or replace another file or version than its Target has, the server first keeps the host's
@@ -123,8 +121,7 @@
 // A server that leaves Pings unanswered is Dismissed: after 15 seconds, or 3 if another is standing by.
 // When a server detaches or is dismissed, its locks count as lost, unless the next says that it has Kept them,
 // or it had been asked to give them up and the Results show that it made all the changes before that.
-// Jobs go on from what the chip has, and their changes are kept. But changes of names stay Awaited, and syncs wait, while the next server is expected.
+// Jobs wait, and their changes are kept.
 // The next server is sent those, then the locks that jobs hold, and then a List of each directory that they have used. The
-// gateway itself reports a conflict if a lock cannot be had again, if a file that was locked or was read under a lock has changed,
-// or if a job has used a file or a name after the host changed it.
+// gateway itself reports a conflict if a lock cannot be had again, or if a file that was locked or was read under a lock has changed.
 package foldermsg
