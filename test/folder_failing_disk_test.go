@@ -1,7 +1,6 @@
 package test
 
 import (
-	"strings"
 	"testing"
 
 	"rookery/internal/storage/hostfile/disktest"
@@ -28,14 +27,13 @@ func TestAnFsyncFailsUntilTheDiskHasTheBytes(t *testing.T) {
 	disk, m := disktest.NewFailing(t), localMachine(t)
 	onHost(t, disk.Dir, ": >result")
 	disk.Fail()
-	const script = `read go; said=$(seq 100000 | dd of=result bs=1M conv=fsync 2>&1 || :; sync result 2>&1 || :); echo "$said" >/tmp/draft; mv /tmp/draft /tmp/said`
+	const script = `read go; seq 100000 | perl -e 'undef $/; $text = <STDIN>; sysopen F, "result", 1 or die; syswrite F, $text;
+		print syscall(82, fileno F) < 0 ? "failed\n" : "synced\n" for 1, 2' >/tmp/draft; mv /tmp/draft /tmp/said` // 82 is fsync
 	job := m.job(t, script, "--name", "writer", "--dir", disk.Dir)
 	job.enter("\n")
 	job.ends(125, "could not be written to the disk")
 	said := m.job(t, "until test -e /tmp/said; do sleep .1; done; cat /tmp/said").ends(0)
-	if !strings.Contains(said, "fsync failed") || !strings.Contains(said, "error syncing") {
-		t.Errorf("two calls of fsync should have failed: %s", said)
-	}
+	expect(t, "two calls of fsync", said, "failed\nfailed\n")
 	disk.Mend()
 	begin(t, m.client(t, false, "attach", "writer")).ends(0)
 	run(t, on(t, m.chip, "down"))
