@@ -1,22 +1,10 @@
 package folder
 
 import (
-	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/fs/foldermsg"
 )
-
-var descriptorLimit = sync.OnceValue(func() int {
-	var limit unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // it cannot fail
-	return int(min(limit.Cur, 1<<30))
-})
-
-// descriptorShare is how many descriptors a server may keep for one purpose, other than the files that guests have open.
-func descriptorShare() int { return max(4, min(descriptorLimit()/32, 1024)) }
 
 // handles keeps descriptors of the files that were lately written, so that later writes follow a file that the host moves.
 // They age by number, and by time as reported does. Those that guests have open are kept apart, and do not age.
@@ -25,8 +13,8 @@ type handles struct {
 	open map[foldermsg.Handle]*heldFile
 	// mapped counts those of open that guests have mapped.
 	mapped map[foldermsg.FileID]int
-	// sought are those that regain has searched for in vain.
-	sought map[foldermsg.Handle]bool
+	// watched are as in foldermsg.Hold.
+	watched map[foldermsg.Handle]int
 	// These are as in departed.go.
 	reported generations[foldermsg.FileID]
 	agedAt   time.Time
@@ -72,7 +60,9 @@ func (h *handles) close() {
 	h.generations.close()
 	h.reported.close()
 	h.footholds.close()
-	h.sought = nil
+	for handle := range h.watched {
+		h.unwatch(handle)
+	}
 }
 
 // generations has two of descriptors, and closes the older one when the newer is full.
@@ -92,15 +82,14 @@ func (g *generations[Key]) keep(key Key, f file) {
 	if g.newer == nil || len(g.newer) >= descriptorShare()/4 {
 		g.age()
 	}
-	fd, err := duplicate(f.fd)
-	if err == nil {
+	if fd, kept := forCaches.duplicate(f.fd); kept {
 		g.newer[key] = fd
 	}
 }
 
 func (g *generations[Key]) drop(key Key) {
 	if fd, held := g.get(key); held {
-		unix.Close(fd)
+		closeTaken(fd)
 		delete(g.newer, key)
 		delete(g.older, key)
 	}
@@ -108,7 +97,7 @@ func (g *generations[Key]) drop(key Key) {
 
 func (g *generations[Key]) age() {
 	for _, fd := range g.older {
-		unix.Close(fd)
+		closeTaken(fd)
 	}
 	g.older, g.newer = g.newer, map[Key]int{}
 }

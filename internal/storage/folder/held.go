@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +26,7 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		}
 		s.handles.release(handle)
 	}
+	s.follow(m)
 	answer := foldermsg.Held{Question: m.Question}
 	var looks []look
 	for _, target := range m.Open {
@@ -54,16 +54,49 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 	return nil
 }
 
-// heldFiles counts those of all servers of this process.
-var heldFiles atomic.Int64
-
-// checkRoom fails as Linux does when its table of open files is full. Some room is kept for folders that have few.
-func (h *handles) checkRoom() error {
-	most := descriptorLimit() / 2
-	if len(h.open) < descriptorShare() {
-		most += descriptorLimit() / 8
+// follow keeps descriptors of the files that guests watch. With none, a watch ends if its file moves to where no job has looked.
+func (s *server) follow(m foldermsg.Hold) {
+	h := &s.handles
+	for _, handle := range m.Unwatched {
+		h.unwatch(handle)
 	}
-	if heldFiles.Load() >= int64(most) {
+	for _, target := range m.Watched {
+		h.unwatch(target.Handle)
+		f, _, err := s.findOpened(target)
+		if err == nil && s.systems.of(f.status).local { // on NFS, a removed file that is open keeps its directory
+			h.watch(target.Handle, f)
+		}
+		f.close()
+	}
+}
+
+func (h *handles) watch(handle foldermsg.Handle, f file) {
+	if h.watched == nil {
+		h.watched = map[foldermsg.Handle]int{}
+	}
+	if fd, kept := forWatches.duplicate(f.fd); kept {
+		h.watched[handle] = fd
+	}
+}
+
+func (h *handles) unwatch(handle foldermsg.Handle) {
+	if fd, watched := h.watched[handle]; watched {
+		closeTaken(fd)
+		delete(h.watched, handle)
+	}
+}
+
+// roomForOpens is the use of the next file that is held.
+func (h *handles) roomForOpens() use {
+	if len(h.open) < descriptorShare() {
+		return forFewOpens
+	}
+	return forOpens
+}
+
+// checkRoom fails as Linux does when its table of open files is full.
+func (h *handles) checkRoom() error {
+	if descriptorsTaken.Load() >= h.roomForOpens().ceiling() {
 		return unix.ENFILE
 	}
 	return nil
@@ -71,17 +104,13 @@ func (h *handles) checkRoom() error {
 
 func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 	h.release(handle)
-	if err := h.checkRoom(); err != nil {
-		return err
-	}
 	if h.open == nil {
 		h.open, h.mapped = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}
 	}
-	fd, err := duplicate(f.fd)
-	if err != nil {
-		return err
+	fd, kept := h.roomForOpens().duplicate(f.fd)
+	if !kept {
+		return unix.ENFILE
 	}
-	heldFiles.Add(1)
 	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped}
 	if mapped {
 		h.mapped[f.id]++
@@ -94,9 +123,8 @@ func (h *handles) release(handle foldermsg.Handle) {
 	if f == nil {
 		return
 	}
-	unix.Close(f.fd)
+	closeTaken(f.fd)
 	delete(h.open, handle)
-	heldFiles.Add(-1)
 	if !f.mapped {
 		return
 	}
@@ -124,14 +152,13 @@ func (s *server) probe(ctx context.Context, m foldermsg.Probe) error {
 func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
 	answer := foldermsg.Located{Question: m.Question}
 	f, _, err := s.find(foldermsg.Target{Handle: m.File})
+	if fd, watched := s.handles.watched[m.File]; watched && err != nil {
+		f, err = s.systems.duplicate(fd)
+	}
 	if err == nil {
 		answer.Path, _ = s.presentPath(f)
 		answer.Stat, err = s.describe(f.fd, "", f.status)
 		f.close()
-	} else if m.ID != (foldermsg.FileID{}) {
-		if answer.Path = s.search(m); answer.Path != "" {
-			err = nil
-		}
 	}
 	answer.Errno = errnoOf(err)
 	return s.send(ctx, answer)
