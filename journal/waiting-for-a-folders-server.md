@@ -1,5 +1,7 @@
 # Which calls wait for a folder's server
 
+This was the rule of 0.3.0. [no-server-no-progress.md](no-server-no-progress.md) has replaced it.
+
 ## The problem
 With no server, a job was told that it had won an `O_EXCL`, a `mkdir` or an `unlink`, and that its `fsync` had succeeded. That was so even for the moment in which a killed `folder_server` restarts.
 But a job must outlive its client, and a detached build must finish.
@@ -26,7 +28,7 @@ A signal restarts a call that has yet to enter the journal. One that is in the j
 
 ## What cannot be had
 Take a deserted folder, and a job that calls `mkdir x`. In one history the host has made `x`, and in another it has not. The chip is in the same state in both. To finish, the build needs success in the second, so it gets it in the first.
-So [both can win](../test/open/K21-both-win-a-name-out-of-reach), and `attach` ends with 125. Likewise `fsync` there means that a majority of the chip's copies has the bytes, which `attach` applies.
+So both can win, and `attach` ends with 125. Likewise `fsync` there means that a majority of the chip's copies has the bytes, which `attach` applies.
 
 A lock on the host needs a process there. When a serving client ends, none is left, and new locks wait. To stop a job that holds one would stop `cargo`, or a build under `flock`, when it is detached.
 So it goes on, and gets 125 if the host has changed what the lock covered, in [any of its folders](bugs/K20-a-lock-covers-one-folder.md).

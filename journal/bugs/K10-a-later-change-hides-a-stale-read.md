@@ -1,4 +1,4 @@
-# K10: a later change hides a stale read (open in part)
+# K10: a later change hides a stale read
 
 **How it showed.** A carried job had read a file that the host had changed before. The host changed it again before `attach`, which then named nothing.
 
@@ -11,6 +11,8 @@
 No rule can do better. One write after the read, and two writes around it, leave the same archive and the same inode. The first is no conflict, so the second cannot be one.
 The harm that the check is for does not follow either: the second write dates the source after the read, so `make` builds again unless that write fell within the very step, as on Linux.
 
-**Test.** `TestWhatACarriedJobUsedIsFoundUnderTheHostsNames`, and test/open/K10-a-later-write-hides-a-stale-read for the rest.
+**Test.** `TestWhatACarriedJobUsedIsFoundUnderTheHostsNames`.
+
+**Ended** in 0.4.0: a job [no longer reads](../no-server-no-progress.md) while its folder is away (`TestAJobWaitsForItsFolder`). The check stays for what earlier releases have archived.
 
 **Cost.** None.

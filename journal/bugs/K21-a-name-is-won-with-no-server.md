@@ -6,7 +6,7 @@
 
 **Cause** The gateway stopped awaiting all changes as soon as it had no server.
 
-**Fix** They [wait while one is expected](../waiting-for-a-folders-server.md). In a deserted folder the bug stays.
+**Fix** They [wait while one is expected](../waiting-for-a-folders-server.md). In a deserted folder the bug stayed until 0.4.0, in which they [always wait](../no-server-no-progress.md) (`TestAJobWaitsForItsFolder`).
 
 **Tests** `TestAJobLosesANameThatTheHostWinsWhileTheServerRestarts`, `TestANameIsNotWonWhileAServerIsExpected`, `TestAnAwaitedChangeThatALostServerHadBegunHasOneWinner`, and `impatient` in `spec/leases`.
 

@@ -11,7 +11,7 @@
 **Second fix** Linux before 6.6 gives no such handle on overlayfs, and an overlay of a user namespace gives one with no generation. But a directory that has been copied up counts one link.
 So one with more links and another time of birth is another directory. Its job gets another account, and a restarted `folder_server` does not take it up.
 
-**Left** There, a job whose folder only holds the new directory still takes it for the old one: that is in test/open. The time of birth cannot go in the id, since nothing tells a directory that may yet be copied up from one that was made in the upper layer.
+**Third fix** There, a job whose folder only held the new directory still saw the files that the old job had made with no server. Jobs [now make none](../no-server-no-progress.md), and a listing puts the rest right. The time of birth cannot go in the id, since nothing tells a directory that may yet be copied up from one that was made in the upper layer.
 
 **Tests** `TestANewDirectoryGetsNoChangesOfARemovedOneWithItsNumber`, `TestDirectoriesAreToldApartOnTheOverlayOfAUserNamespace`.
 

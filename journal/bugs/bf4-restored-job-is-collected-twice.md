@@ -1,6 +1,6 @@
 # bf4: a restored job makes its changes again, though it was collected on the first chip
 
-**Found by** a model that tested the operator's tools at 8e51c2cd. It is open.
+**Found by** a model that tested the operator's tools at 8e51c2cd.
 
 **Showed** A job appends to a file while its folder is out of reach. The chip is exported, and the job is then collected. On a chip from that archive, `attach` appends the same bytes again, with status 0.
 
@@ -16,4 +16,7 @@
 
 **Left to try** To keep that record, and refuse with 125 where it has the changes. A job's folders are replayed one by one as they are read, so all would have to be checked first. And the record needs a digest of the changes, or else it leads the user to discard a job like bw2's.
 
-**Test** `test/open/bf4-restored-job-is-collected-twice`.
+**Fix** An export has no changes that its chip may still make: it waits for the folder, or fails ([no-server-no-progress.md](../no-server-no-progress.md)). Only an upgrade carries them, whose old chip is not used again.
+What an upgrade has carried, or an archive of 0.3.0 holds, can still be collected on two chips. docs/upgrades.md says so.
+
+**Test** `TestAnExportRefusesWhileAFolderLacksChanges`.
