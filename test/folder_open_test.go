@@ -119,12 +119,10 @@ func testMoveWithNoServer(t *testing.T, m *machine, dir string) {
 	locked := must(os.Open(dir + "/lock"))(t)
 	defer locked.Close()
 	must(0, unix.Flock(int(locked.Fd()), unix.LOCK_EX))(t)
-	job := m.leave(t, dir, "exec 4>>log 5<lock", "echo 2 >&4; { flock -n 5 || echo busy; } >/tmp/tried & until grep -qs '(flock) [SD]' /proc/*/stat; do :; done")
+	job := m.leave(t, dir, "exec 4>>log 5<lock", "{ flock -n 5 || echo busy; } >/tmp/tried & echo 2 >&4; wait; cp /tmp/tried .")
 	onHost(t, dir, "mv log lock old; echo other >log")
 	job.run()
-	m.attach(job.shell)
-	job.do("wait; cp /tmp/tried .")
-	job.exits(0)
+	job.collect(0)
 	expect(t, "the logs and the lock", onHost(t, dir, "cat old/log log tried"), "1\n2\nother\nbusy\n")
 }
 

@@ -164,7 +164,7 @@ func serveInBackground(ctx context.Context, state string) error {
 	if err := site.process().Claim(); err != nil {
 		return err
 	}
-	config := c.FolderConfig(true)
+	config := c.FolderConfig()
 	config.Linger = backgroundLinger
 	s := c.newFolderService(site, config)
 	go s.accept(listener.(*net.UnixListener))
