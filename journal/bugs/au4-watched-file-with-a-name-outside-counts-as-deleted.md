@@ -8,8 +8,8 @@
 
 **Fix** A held file keeps the count that its server finds. Any other is deleted only if it was seen to lose all its links.
 
-**Left** If the host also removes a name that the chip does not know, the watch gets `IN_ATTRIB` and does not end, as before the fix of aq8. Only a descriptor of each watched file would tell the two cases apart. `test/open/au4-watch-outlives-an-unseen-link` shows it.
+**Second fix** If the host also removed a name that the chip did not know, the watch did not end. The server now has [a descriptor of each watched file](../no-search-in-folders.md), and so counts its links.
 
-**Tests** `TestAWatchedFileWithANameOutsideIsNotDeleted`, and "a file loses both its names" in `TestAWatchIsToldWhatTheHostDoesToNames`.
+**Tests** `TestAWatchEndsWithALastNameThatIsOutsideTheFolder`, `TestAWatchedFileWithANameOutsideIsNotDeleted`, and "a file loses both its names" in `TestAWatchIsToldWhatTheHostDoesToNames`.
 
-**Cost** What is left.
+**Cost** A descriptor and a round trip for each watch.

@@ -10,6 +10,8 @@
 
 **Not chosen** To keep the descriptor, as for an append: a `>` that follows the `chmod` would then empty an editor's backup.
 
-**Tests** `TestAChangeOfAttributesByPathFollowsALaterMove`, `TestAttributesFollowAMoveThatNoServerSawButALaterCutDoesNot`.
+**Second fix** [Nothing is searched for](../no-search-in-folders.md). Such a change is named, with status 125.
 
-**Cost** One or two searches of the folder for each such change of a moved file, and two for each such file that the host has removed.
+**Tests** `TestAttributesForAFileThatMovedWithNoServerAreNamed`, `TestAnOpenFileThatMovesAsItsServerDiesIsNamed`.
+
+**Cost** The status is 125 also if the host has removed the file.

@@ -1,4 +1,4 @@
-# bp3: `attach` searches the folder for each removed file (open)
+# bp3: `attach` searches the folder for each removed file
 
 **How it showed.** A job with no client changed the modes of 2,000 files, which the host then removed. With 3,000 directories, `attach` had not ended after 25 s. It had taken 2 s.
 
@@ -10,6 +10,6 @@
 
 **Not chosen.** To resume one walk: a directory that is renamed while it is queued would be missed. To read the whole folder at once: one rotated log would cost that.
 
-**Test.** `test/open/bp3-attach-searches-for-each-removed-file`, which counts the searches.
+**Fix.** [Nothing is searched for](../no-search-in-folders.md).
 
-**Cost.** None.
+**Test.** `TestOnlyWhatIsHeldOrWatchedIsLocated`, `TestAttributesForAFileThatMovedWithNoServerAreNamed`.

@@ -11,8 +11,11 @@ Further small changes are made in that copy, and the bytes that they replace are
 
 **Rejected, by reading** A new copy for each change: a database would fill `$TMPDIR`. A new file with only the later writes: a program that fills in a header at the end would have no whole result.
 
-**Left** The job still reads the cut file with no error, and ends with 125 (`test/open/br1-job-reads-back-a-cut-file`). To fail those reads was not tried: the chip's copy is shared with jobs that may read it.
+**Second fix** The job still read the cut file. Now a refusal names the version that it has left on the host, and the chip passes over that one while a job with a part in the refusal is there (`folder_refused.go`).
+If the chip lacks the rest of the file, that job's read gives `EIO`. Another job's read of such a file has the chip take the host's version, and so does a change by the host. `spare` stays for those two.
 
-**Tests** `TestChangesOfACutFileDestroyNoRescuedBytes`, `TestSortingACutFileLeavesTheRescuedVersionWhole`.
+**Rejected, by reading** To pass over every version of the host's until the job is collected: a shell would never see the file that the user has mended.
+
+**Tests** `TestAJobReadsBackWhatAFullDiskHasRefused`, `TestAJobSeesTheHostMendAFileThatWasRefused`, `TestChangesOfACutFileDestroyNoRescuedBytes`, `TestSortingACutFileLeavesTheRescuedVersionWhole`.
 
 **Cost** A copy in `$TMPDIR` at the first such change, and a file and a message for each time that the job empties the refused file.

@@ -1,4 +1,4 @@
-# bz4: rewrites of a refused file fill `$TMPDIR` (open)
+# bz4: rewrites of a refused file fill `$TMPDIR`
 
 **How it showed.** A job rewrote 6 MB five times in a full folder, and never read it. A `$TMPDIR` of 20 MB filled, and the last version was not rescued. The status was 125, the user was told, and the chip kept the job. 1ab65d8f and 0b1bbdee keep one file.
 
@@ -11,3 +11,7 @@
 **Not tried.** To drop the middle versions when the refuge is full, and say so.
 
 **Test.** `test/open/bz4-rewrites-fill-the-refuge`.
+
+**Fix.** The chip no longer takes the cut version ([br1](br1-job-reads-back-a-cut-file.md)), so a rewrite replaces the rescued file. Versions still add up if the host changes the file between the rewrites.
+
+**Test.** `TestAJobReadsBackWhatAFullDiskHasRefused`.

@@ -1,4 +1,4 @@
-# ca1: a server raised no banner while its user had many files in sockets (open)
+# ca1: a server raised no banner while its user had many files in sockets
 
 **How it showed.** Without root, and with 300 locks held by other jobs, a paused client with `ulimit -n 256` cost a job its lock. The status was 125. It came with the fix of by1.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Linux refuses to send a file once a user has more in sockets than the sender may open. The server then gave up its banner.
 
-**Fix.** None yet. To keep the locked file open if the send fails passed a unit test, but was not shown on the real programs. by1's fix stays, since its race needs no unusual limit.
+**Fix.** The server always keeps the locked file open, and also sends it if it can.
 
-**Test.** None yet.
+**Test.** `TestABannerIsUpThoughItCannotBeSent`. It was not shown on the real programs.
 
-**Cost.** None.
+**Cost.** If the send fails, the banner of a killed server may go just before its last lock. A lock that is lost so is reported.

@@ -1,10 +1,10 @@
 // Opens checks that a file of a live folder stays the file of a guest that has opened it (internal/kernel/fs/folder_open.go).
 //
 // The guest opens a name that the chip has cached, or makes it. It may cut the file as it opens it, and then writes and closes it. Its write is flushed later. At any time the
-// host moves the file to where the chip knows no name, and may put another at the old one. No server is lost.
+// host moves the file to where the chip knows no name, and may put another at the old one. Once the open has returned, the server may be lost with its descriptor.
 //
 // Properties:
-//   - Each change reaches the file that the guest has opened, and no other.
+//   - Each change reaches the file that the guest has opened, and no other. Only after a lost server may it be rescued elsewhere instead.
 //   - An open that fails has changed nothing, and one that has made its file does not fail.
 package main
 
@@ -20,6 +20,8 @@ var variants = map[string]string{
 	"no-retry":    "an open returns though the server could not hold its file",
 	"early-cut":   "an open cuts its file before the server holds it",
 	"early-close": "the server lets go of a file before its last changes have come",
+	"by-name":     "the next server changes whatever file is at the path",
+	"dropped":     "the next server drops a change of a file that has left its path",
 	"bare-create": "a file that an open makes is held only by a later Hold",
 }
 
@@ -56,7 +58,7 @@ type state struct {
 	answer uint8
 
 	atPath, held uint8
-	moved        bool
+	moved, lost  bool
 	changed      [3]bool
 	strayed      bool
 }
@@ -71,6 +73,9 @@ func next(x *search.Stepper[state]) {
 	if s.atPath == first && !s.moved {
 		x.Try(search.Step{Format: "the host moves it away"}, func(t *state) { t.atPath, t.moved = none, true })
 		x.Try(search.Step{Format: "the host moves it away, and puts another there"}, func(t *state) { t.atPath, t.moved = second, true })
+	}
+	if s.stage == open && !s.lost {
+		x.Try(search.Step{Format: "the server is lost"}, func(t *state) { t.held, t.lost = none, true })
 	}
 	if s.cached != s.atPath {
 		x.Try(search.Step{Format: "the chip hears of the name"}, func(t *state) { t.cached = t.atPath })
@@ -138,6 +143,9 @@ func server(x *search.Stepper[state]) {
 			t.changed[t.held] = true
 		case t.atPath == t.opened:
 			t.changed[t.opened] = true
+		case t.lost && variant == "by-name" && t.atPath != none:
+			t.changed[t.atPath] = true
+		case t.lost && variant != "dropped": // it goes to the refuge, and the job is told
 		default:
 			t.strayed = true
 		}
