@@ -9,7 +9,7 @@
 | watched files | 4 | does without |
 | caches, batches of fetches, files that wait for a sync | 8 | one at a time |
 | opens; locks | 8; 9 | `ENFILE`; `ENOLCK` |
-| a folder, at 16 each | 10, and 6 for all folders | the command is refused |
+| a folder, at 16 each | 11, and 6 for all folders | the command is refused |
 | the first few opens and locks of a folder | 12 | as above |
 | a client | 14 | the command is refused |
 

@@ -25,7 +25,7 @@ const (
 	// forOpens and forLocks are for the files of jobs. A folder whose jobs have few of a kind may go on to forFew.
 	forOpens   use = 8
 	forLocks   use = 9
-	forServers use = 10
+	forServers use = 11
 	forFew     use = 12
 	forClients use = 14
 )
