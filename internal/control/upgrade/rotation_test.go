@@ -11,17 +11,15 @@ func TestACarriedChangeStaysWithTheFileThatWasOpen(t *testing.T) {
 	for _, leaves := range []bool{false, true} {
 		t.Run(fmt.Sprint("one leaves the folder: ", leaves), func(t *testing.T) {
 			t.Parallel()
-			old, dir := newChip(t, thirdVersion(t)), t.TempDir()
 			const forEach = `cd "$0"; umask 077; for f in appended written cut opened; do `
-			check(t, shell(forEach+`printf old >$f; done`, dir))
-			job := old.detach("--dir", dir, guest(t), "hold-and-change")
-			old.loseFolders()
+			old := leaveBehind(t, otherVersion(t), forEach+`printf old >$f; done`, "hold-and-change")
+			job, dir := old.job, old.dir
+			check(t, old.server.Kill())
 			check(t, shell(forEach+`mv $f $f.1; printf new >$f; done`, dir))
-			old.guest("write", "/tmp/go", "")
 			now := old.with(thisVersion(t))
 			now.do("upgrade")
 
-			moved := map[string]string{"appended": "600 oldjob", "written": "600 oldjob", "cut": "600 ", "opened": "666 old"}
+			moved := map[string]string{"appended": "600 oldjob", "written": "600 oldjob", "cut": "600 ", "opened": "644 old"}
 			if leaves {
 				check(t, os.Rename(dir+"/appended.1", t.TempDir()+"/away"))
 				attach := now.command("attach", job)

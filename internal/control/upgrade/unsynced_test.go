@@ -1,67 +1,85 @@
 package upgrade_test
 
 import (
-	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+
+	"rookery/internal/harness/rig"
 )
 
-// behind returns a chip whose one job has ended, with confirmed lines that the log in dir lacks. The job goes on for a moment
-// after its server has stopped. A slow host may have taken that moment from it, and then there is another try.
-func behind(t *testing.T, binary string) (s site, job, dir string, confirmed int) {
+// A behind is a chip whose one job has ended, with confirmed changes that its folder lacks.
+type behind struct {
+	site
+	job, dir string
+	// server is stopped, and no later one finds the folder.
+	server *os.Process
+}
+
+// leaveBehind has a command of the guest's make its changes in the second that follows its server's last answer.
+// A slow host may take that second from it. Then it waits, and another chip has a try.
+func leaveBehind(t *testing.T, binary, setUp, command string) behind {
 	for {
-		s, dir = newChip(t, binary), t.TempDir()
-		job = s.detach("--dir", dir, guest(t), "count")
-		s.guest("await", "/tmp/confirmed")
-		s.stopFolderServer()
-		await(t, "the job to be blocked", func() bool { return strings.Contains(s.do("jobs"), "blocked") })
-		s.do("kill", job)
-		s.do("cp", job+":/tmp/confirmed", dir+"/../confirmed")
-		confirmed, err := strconv.Atoi(read(t, dir+"/../confirmed"))
-		if check(t, err); strings.Count(read(t, dir+"/log"), "\n") < confirmed {
-			return s, job, dir, confirmed
+		b := behind{site: newChip(t, binary), dir: t.TempDir()}
+		check(t, shell(setUp, b.dir))
+		b.job = b.detach("--dir", b.dir, guest(t), command)
+		cmd := b.command("exec", guest(t), "trigger")
+		pull, err := cmd.StdinPipe()
+		check(t, err)
+		trigger := start(t, cmd).says("armed")
+		b.server = b.folderServer()
+		check(t, os.RemoveAll(b.state+"/folders"))
+		check(t, b.server.Signal(syscall.SIGSTOP))
+		check(t, pull.Close())
+		trigger.ends(0)
+		var jobs string
+		await(t, "the job to end or to wait", func() bool { jobs = b.do("jobs"); return !strings.Contains(jobs, "running") })
+		if strings.Contains(jobs, "finished") {
+			return b
 		}
-		s.do("down")
+		b.do("down")
 	}
 }
 
-// checkCounted allows one more line, which the job may have been killed too soon to note.
-func checkCounted(t *testing.T, dir string, confirmed int) {
-	t.Helper()
-	var want strings.Builder
-	for i := range confirmed {
-		fmt.Fprintln(&want, i+1)
-	}
-	if got := read(t, dir+"/log"); got != want.String()+fmt.Sprintln(confirmed+1) {
-		same(t, "the log", got, want.String())
-	}
+func (s site) folderServer() *os.Process {
+	var named []string
+	await(s.t, "the folder's server", func() bool {
+		named = regexp.MustCompile(`"folder_server": *([1-9]\d*)`).FindStringSubmatch(s.do("status", "--json"))
+		return named != nil
+	})
+	pid, err := strconv.Atoi(named[1])
+	check(s.t, err)
+	server, err := rig.Hold(pid)
+	check(s.t, err)
+	return server
 }
 
 func TestAnUpgradeCarriesTheChangesThatAFolderLacks(t *testing.T) {
 	t.Parallel()
-	old, job, dir, confirmed := behind(t, otherVersion(t))
+	old := leaveBehind(t, otherVersion(t), `printf first >"$0"/log`, "hold-and-append")
+	check(t, old.server.Kill())
 	now := old.with(thisVersion(t))
 	now.do("upgrade")
-	now.start("attach", job).ends(143)
-	checkCounted(t, dir, confirmed)
+	same(t, "the log before attach", read(t, old.dir+"/log"), "first")
+	now.do("attach", old.job)
+	same(t, "the log", read(t, old.dir+"/log"), "firstPASS")
 }
 
 // If the archive had them, both chips would make them.
 func TestAnExportRefusesWhileAFolderLacksChanges(t *testing.T) {
 	t.Parallel()
-	s, job, dir, confirmed := behind(t, thisVersion(t))
-	file := t.TempDir() + "/backup"
-	s.do("down")
-	s.do("up")
-	s.start("export", file).ends(125, dir+" is out of reach")
+	s, file := leaveBehind(t, thisVersion(t), `printf first >"$0"/log`, "hold-and-append"), t.TempDir()+"/backup"
+	check(t, s.server.Kill())
+	s.start("export", file).ends(125, s.dir+" is out of reach")
 	if _, err := os.Stat(file); err == nil {
 		t.Error("there is an archive")
 	}
-	s.do("exec", "--dir", dir, guest(t), "write", "other", "") // which brings the folder back
+	s.do("exec", "--dir", s.dir, guest(t), "write", "other", "") // which brings the folder back
 	s.do("export", file)
-	s.start("attach", job).ends(143)
-	s.restored(file).start("attach", job).ends(143)
-	checkCounted(t, dir, confirmed)
+	s.do("attach", s.job)
+	s.restored(file).do("attach", s.job)
+	same(t, "the log", read(t, s.dir+"/log"), "firstPASS")
 }

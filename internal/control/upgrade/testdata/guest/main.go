@@ -108,30 +108,27 @@ func main() {
 		write("/tmp/fetched", "")
 		await("/tmp/go")
 		fmt.Fprint(must(os.OpenFile(args[0], os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)), args[1])
-	case "count": // it notes how many of its lines have been confirmed
-		log := must(os.OpenFile("log", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644))
-		for i := 1; ; i++ {
-			must(fmt.Fprintln(log, i))
-			write("/tmp/next", fmt.Sprint(i))
-			check(os.Rename("/tmp/next", "/tmp/confirmed"))
-			time.Sleep(5 * time.Millisecond)
-		}
 	case "hold-and-change":
 		appended := must(os.OpenFile("appended", os.O_WRONLY|os.O_APPEND, 0))
 		open := func(name string) *os.File { return must(os.OpenFile(name, os.O_RDWR, 0)) }
 		written, cut, opened := open("written"), open("cut"), open("opened")
 		must(io.ReadAll(written))
 		write("/tmp/fetched", "")
-		await("/tmp/go")
+		awaitInFolder("/tmp/go")
 		must(appended.WriteString("job"))
 		must(written.WriteString("job"))
 		check(cut.Truncate(0))
-		check(opened.Chmod(0o666))
+		check(opened.Chmod(0o644))
 	case "hold-and-append":
 		log := must(os.OpenFile("log", os.O_WRONLY|os.O_APPEND, 0))
 		write("/tmp/fetched", "")
-		await("/tmp/go")
+		awaitInFolder("/tmp/go")
 		must(log.WriteString("PASS"))
+	case "trigger":
+		await("/tmp/fetched")
+		fmt.Println("armed")
+		must(io.ReadAll(os.Stdin))
+		write("/tmp/go", "")
 	case "leave-logger":
 		check(exec.Command("/proc/self/exe", "logger").Start())
 	case "logger":
@@ -213,6 +210,14 @@ func must[T any](v T, err error) T {
 func await(name string) {
 	for _, err := os.Stat(name); err != nil; _, err = os.Stat(name) {
 		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// awaitInFolder is await, and keeps the heartbeat of its folder going meanwhile.
+func awaitInFolder(name string) {
+	for _, err := os.Stat(name); err != nil; _, err = os.Stat(name) {
+		must(os.Stat("."))
+		time.Sleep(time.Millisecond)
 	}
 }
 
