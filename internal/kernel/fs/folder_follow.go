@@ -48,7 +48,7 @@ func (f *folder) followAgain(n *node.Node) {
 
 func (g *gateway) isToFollow(n *node.Node, f *folder, name node.Name) bool {
 	file := g.files.Look(name)
-	return isWatched(n, name) && file != nil && (f.followed[name] || g.isIn(f, file))
+	return isWatched(n, name) && file != nil && (f.followed[name] || f.isInUse() && g.isIn(f, file))
 }
 
 func (r *follower) Serve(t *node.Task) (any, error) {

@@ -34,10 +34,12 @@ func (h *Holding) Directory(t *node.Task, dir Ref) (caps.Ticket, error) {
 func (p *Path) Enter(t *node.Task) (Entered, error) {
 	p.purpose = toKeep
 	for {
-		dir, err := p.Directory(t)
-		if err != nil {
-			return Entered{}, err
+		if p.more == nil || p.more.heldOpen == nil { // or else it has been found and permitted, and must be let go of
+			if _, err := p.Directory(t); err != nil {
+				return Entered{}, err
+			}
 		}
+		dir, err := p.found.Ref, error(nil)
 		entered := Entered{Dir: dir}
 		switch err = p.holdOnHost(t, dir); {
 		case err != nil:
