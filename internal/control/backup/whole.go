@@ -109,7 +109,7 @@ func (w *folderWriter) beginWhole(whole *archive.Whole, now foldermsg.State) {
 	w.finishWhole()
 	w.whole = whole
 	empty := w.changeOfWhole(foldermsg.Truncate)
-	empty.File.Seen, empty.File.Follows = now, false
+	empty.File.Seen, empty.File.Follows, empty.File.Held = now, false, true // no other file that has its name may be completed
 	w.replay.add(empty)
 }
 

@@ -3,41 +3,33 @@ package upgrade_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"strings"
 	"testing"
 )
 
-func TestACarriedChangeStaysWithTheFileThatWasOpen(t *testing.T) {
+// No server has seen the files move, and none searches. So each change is named and kept, and reaches no other file.
+func TestACarriedChangeGoesToNoOtherFileThanWasOpen(t *testing.T) {
 	t.Parallel()
-	for _, leaves := range []bool{false, true} {
-		t.Run(fmt.Sprint("one leaves the folder: ", leaves), func(t *testing.T) {
-			t.Parallel()
-			const forEach = `cd "$0"; umask 077; for f in appended written cut opened; do `
-			old := leaveBehind(t, otherVersion(t), forEach+`printf old >$f; done`, "hold-and-change")
-			job, dir := old.job, old.dir
-			check(t, old.server.Kill())
-			check(t, shell(forEach+`mv $f $f.1; printf new >$f; done`, dir))
-			now := old.with(thisVersion(t))
-			now.do("upgrade")
+	const forEach = `cd "$0"; umask 077; for f in appended written cut opened; do `
+	old, refuge := leaveBehind(t, otherVersion(t), forEach+`printf old >$f; done`, "hold-and-change"), t.TempDir()
+	check(t, old.server.Kill())
+	check(t, shell(forEach+`mv $f $f.1; printf new >$f; done`, old.dir))
+	now := old.with(thisVersion(t))
+	now.do("upgrade")
 
-			moved := map[string]string{"appended": "600 oldjob", "written": "600 oldjob", "cut": "600 ", "opened": "644 old"}
-			if leaves {
-				check(t, os.Rename(dir+"/appended.1", t.TempDir()+"/away"))
-				attach := now.command("attach", job)
-				attach.Env = append(attach.Environ(), "TMPDIR="+t.TempDir()) // where the job's bytes are kept
-				start(t, attach).ends(125, "lost that name")
-			} else {
-				now.do("attach", job)
-			}
-			describe := func(name string) string {
-				info, err := os.Stat(dir + "/" + name)
-				check(t, err)
-				return fmt.Sprintf("%o %s", info.Mode().Perm(), read(t, dir+"/"+name))
-			}
-			for name, want := range moved {
-				if same(t, name, describe(name), "600 new"); !leaves || name != "appended" {
-					same(t, name+".1", describe(name+".1"), want)
-				}
-			}
-		})
+	attach := now.command("attach", old.job)
+	attach.Env = append(attach.Environ(), "TMPDIR="+refuge)
+	start(t, attach).ends(125, "/appended could not", "/written could not", "/cut could not", "/opened could not")
+	var want strings.Builder
+	for _, name := range []string{"appended", "cut", "opened", "written"} {
+		fmt.Fprintf(&want, "%s -rw------- new\n%[1]s.1 -rw------- old\n", name)
+	}
+	same(t, "the folder", describeFolder(t, old.dir), want.String())
+	for name, text := range map[string]string{"appended": "job", "written": "oldjob"} {
+		if err := exec.Command("grep", "-rqa", "--include", name+"*", text, refuge).Run(); err != nil {
+			kept, _ := os.ReadDir(refuge)
+			t.Errorf("no version of %s has %q, among %v", name, text, kept)
+		}
 	}
 }
