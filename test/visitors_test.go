@@ -71,13 +71,12 @@ func TestACopyToAFifoCanBeInterrupted(t *testing.T) {
 func TestAFollowerKnowsWhetherTheChangesAreInTheFolder(t *testing.T) {
 	t.Parallel()
 	hosts, running, addresses, key := startHostsOf(t, equalCores(3))
-	const await = "until [ -e /tmp/go ]; do :; done"
-	dir, job := t.TempDir(), []string{"sh", "-c", "echo made >result; : >/tmp/made-$$; " + await}
+	dir, job := t.TempDir(), []string{compile(t, crossCompiler, "testdata/late_store.c")}
 	home := laptopStore(t)
 	laptop := rookery(t).With("ROOKERY_HOME", home)
 	run(t, on(t, hosts[0], "exec", append([]string{"--detach", "--name", "near", "--dir", dir}, job...)...))
 	run(t, laptop.Command(within(t, 1), append([]string{"exec", "--connect", addresses[1], "--key", key, "--detach", "--name", "far", "--dir", t.TempDir()}, job...)...))
-	run(t, on(t, hosts[0], "exec", "--detach", "--name", "waits", "--dir", dir, "sh", "-c", ": >/tmp/made-$$; "+await+"; echo later >other"))
+	run(t, on(t, hosts[0], "exec", "--detach", "--name", "waits", "--dir", dir, "sh", "-c", ": >/tmp/made-$$; until [ -e /tmp/go ]; do :; done; echo later >other"))
 	waitUntil(t, "all have begun", func() bool { return strings.Count(run(t, on(t, hosts[1], "exec", "sh", "-c", "echo /tmp/*")), "made-") == 3 })
 	killBackgroundServers(t, home)
 	running[0].kill()
