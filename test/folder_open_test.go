@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,7 +108,7 @@ func TestAnOpenFileThatHasLeftItsFolderIsStillTheHosts(t *testing.T) {
 	onAllMachines(t, subtests(tests))
 }
 
-func TestAnOpenFileThatMovesWhileThereIsNoServerIsFoundAgain(t *testing.T) {
+func TestAnOpenFileThatMovesWhileThereIsNoServerIsNamed(t *testing.T) {
 	t.Parallel()
 	m := remoteMachine(t)
 	for _, maker := range []string{"touch", "mkdir"} {
@@ -119,11 +120,14 @@ func testMoveWithNoServer(t *testing.T, m *machine, dir string) {
 	locked := must(os.Open(dir + "/lock"))(t)
 	defer locked.Close()
 	must(0, unix.Flock(int(locked.Fd()), unix.LOCK_EX))(t)
-	job := m.leave(t, dir, "exec 4>>log 5<lock", "{ flock -n 5 || echo busy; } >/tmp/tried & echo 2 >&4; wait; cp /tmp/tried .")
+	job := m.leave(t, dir, "exec 4>>log 5<lock", "{ flock -n 5 2>&1 || echo failed; } >/tmp/tried & echo 2 >&4; wait; cp /tmp/tried .")
 	onHost(t, dir, "mv log lock old; echo other >log")
 	job.run()
-	job.collect(0)
-	expect(t, "the logs and the lock", onHost(t, dir, "cat old/log log tried"), "1\n2\nother\nbusy\n")
+	job.collect(125, dir+"/log could not be written")
+	expect(t, "the logs and the lock", onHost(t, dir, "cat old/log log tried"), "1\nother\nflock: 5: Stale file handle\nfailed\n")
+	if kept := rescued(t, &job.stderr); !strings.HasSuffix(kept, "2\n") {
+		t.Errorf("the job's version has %q", kept)
+	}
 }
 
 func TestAnAppendGoesToNoOtherFileIfItsOwnLeftWhileThereWasNoServer(t *testing.T) {
@@ -133,7 +137,7 @@ func TestAnAppendGoesToNoOtherFileIfItsOwnLeftWhileThereWasNoServer(t *testing.T
 	onHost(t, dir, "mv log "+t.TempDir()+"; echo other >log")
 	job.run()
 	m.attach(job.shell)
-	job.exits(125, "lost that name while the folder had no server")
+	job.exits(125, dir+"/log could not be written", "while no server had it open")
 	expect(t, "the new log", onHost(t, dir, "cat log"), "other\n")
 }
 

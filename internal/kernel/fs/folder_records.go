@@ -317,6 +317,10 @@ func (g *gateway) target(f *folder, name node.Name) (target foldermsg.Target, er
 		target.Path = "."
 	} else if at, beneath := g.nameIn(f, file); beneath {
 		target, err = g.targetAt(f, at, name)
+	} else if len(file.names) > 0 {
+		target.WasAt = path.Join("...", file.names[0].Name)
+	} else if was, _ := g.pathTo(f, file.sharing.lastName); file.sharing.lastName.Name != "" {
+		target.WasAt = cmp.Or(was, path.Join("...", file.sharing.lastName.Name))
 	}
 	if g.presume(&target, file, file.lastChange); file.moving > 0 {
 		err = errBusy

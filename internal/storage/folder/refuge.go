@@ -57,7 +57,7 @@ func (a *attempt) noteOvertaken() {
 
 // rescue is for a change that has failed and was not awaited. It fails if some of the job's bytes can be kept nowhere.
 func (a *attempt) rescue(failure error) error {
-	a.diverged = true
+	a.diverged, a.File.Path = true, cmp.Or(a.File.Path, a.File.WasAt)
 	a.result.File = foldermsg.State{ID: a.expected(a.File).ID}
 	a.result.To = foldermsg.State{ID: a.expected(a.To).ID}
 	d, diverted := a.ledger.diverted[a.File.Handle]

@@ -24,6 +24,8 @@ type Target struct {
 	// Path is empty for an open file that has lost the names that the chip knew. If the server has no descriptor of
 	// it, a change cannot be made.
 	Path string
+	// WasAt is the last Path of such a file, if that is known. It only names the file for the user.
+	WasAt string
 	// Dir is the directory that has the name. It is zero if it need not be checked.
 	Dir FileID
 	// Fills, in a change of names, is the mode of a read-only Dir that the job may change all the same. Otherwise it is 0.
