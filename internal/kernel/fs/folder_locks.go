@@ -74,11 +74,15 @@ func (h *hostLocking) step(t *node.Task, f *folder, file node.Name, locks []lock
 		})
 	}
 	err := h.question.wait(t)
-	if err == abi.ESTALE { // the host has removed the file, so no program there can come by its lock
-		if record := g.files.Look(file); record != nil && len(record.names) > 0 {
+	if err == abi.ESTALE {
+		record := g.files.Look(file)
+		if record != nil && len(record.names) > 0 {
 			g.doubtPath(n, f, record.names[0])
 		}
-		return nil
+		if record != nil && f.journal.term > 1 && !record.removed && record.sharing.users == foldermsg.UnknownUsers {
+			return err // it may only have moved while no server held it, and be locked there
+		}
+		return nil // the host has removed the file, so no program there can come by its lock
 	} else if err != nil {
 		return err
 	}
