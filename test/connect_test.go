@@ -59,10 +59,11 @@ func TestConnect(t *testing.T) {
 
 	const large = 4 << 20
 	onHost(t, job, "head -c 4M /dev/urandom >large; echo one >a")
-	run(t, outside("exec", "--dir", job, "sh", "-c", "cat a >b"))
+	run(t, outside("exec", "--dir", job, "sh", "-c", "cat a >b 3<large"))
 	first := sent.Swap(0)
 	onHost(t, job, "echo two >a")
-	id := strings.TrimSpace(run(t, outside("exec", "--detach", "--dir", job, "sh", "-c", "cat a >>b; echo done")))
+	id := strings.TrimSpace(run(t, outside("exec", "--detach", "--dir", job, "sh", "-c", "cat a >>b 3<large; echo done")))
+	run(t, outside("logs", "-f", id))
 	if second := sent.Load(); first < large || second > large/8 {
 		t.Errorf("the first job sent %d bytes, and the second %d", first, second)
 	}

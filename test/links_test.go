@@ -20,6 +20,8 @@ func startHostsOf(t *testing.T, cores string) (hosts [3]*rig.Chip, running [3]*s
 	for i := range hosts {
 		running[i] = begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", image))
 	}
+	// The end of the test's context sends them SIGTERM. They write until they have gone, and their folders are removed next.
+	t.Cleanup(func() { eventually(func() bool { return len(processesNaming(root+"/")) == 0 }) })
 	for _, host := range running {
 		host.awaitSaid("ready")
 	}

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -143,6 +144,10 @@ type folder struct {
 type folderKey struct {
 	Gateway node.ID
 	Number  uint32
+}
+
+func (a folderKey) compare(b folderKey) int {
+	return cmp.Or(cmp.Compare(a.Gateway, b.Gateway), cmp.Compare(a.Number, b.Number))
 }
 
 func (v Volume) folder() folderKey { return folderKey{v.Anchor, v.Number} }

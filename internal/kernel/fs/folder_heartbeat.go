@@ -84,11 +84,19 @@ func awaitTrust(t *node.Task, v *Volume) error {
 func (all *trusts) open(n *node.Node, key folderKey) *trust {
 	if all.in[key] == nil {
 		if len(all.in) >= mostTrusted {
-			maps.DeleteFunc(all.in, func(_ folderKey, tr *trust) bool { return tr.until < n.Now() && len(tr.asking) == 0 })
+			all.forgetLapsed(n)
 		}
 		all.in[key] = new(trust)
 	}
 	return all.in[key]
+}
+
+func (all *trusts) forgetLapsed(n *node.Node) {
+	for _, key := range slices.SortedFunc(maps.Keys(all.in), folderKey.compare) {
+		if tr := all.in[key]; tr.until < n.Now() && len(tr.asking) == 0 {
+			delete(all.in, key)
+		}
+	}
 }
 
 func (tr *trust) renew(n *node.Node, key folderKey, mount uint32) {

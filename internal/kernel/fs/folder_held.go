@@ -28,7 +28,7 @@ type openFile struct {
 }
 
 func (a openFile) compare(b openFile) int {
-	return cmp.Or(cmp.Compare(a.folder.Gateway, b.folder.Gateway), cmp.Compare(a.folder.Number, b.folder.Number), compareInodes(a.inode, b.inode))
+	return cmp.Or(a.folder.compare(b.folder), compareInodes(a.inode, b.inode))
 }
 
 type openFiles struct {
