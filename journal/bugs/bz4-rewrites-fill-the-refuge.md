@@ -10,8 +10,6 @@
 
 **Not tried.** To drop the middle versions when the refuge is full, and say so.
 
-**Test.** `test/open/bz4-rewrites-fill-the-refuge`.
-
 **Fix.** The chip no longer takes the cut version ([br1](br1-job-reads-back-a-cut-file.md)), so a rewrite replaces the rescued file. Versions still add up if the host changes the file between the rewrites.
 
 **Test.** `TestAJobReadsBackWhatAFullDiskHasRefused`.
