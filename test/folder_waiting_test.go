@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -50,6 +51,19 @@ func TestWhatWaitsForAFolderCanBeKilled(t *testing.T) {
 			run(t, m.client(t, false, "kill", id))
 			begin(t, m.client(t, false, "attach", id)).ends(143)
 			expect(t, "the folder", onHost(t, dir, "ls"), "")
+		},
+		"a process whose change the lost server was sent": func(t *testing.T, m *machine) {
+			sh := m.shell(t, "--dir", t.TempDir())
+			sh.send(`pinned 2 perl -e '$| = 1; print "pid $$;\n"; mkdir "d" and rmdir "d" or die while 1' 2>/dev/null || echo ended`)
+			sh.await(";\n")
+			pid := regexp.MustCompile(`pid (\d+);`).FindStringSubmatch(sh.stdout.String())[1]
+			m.pauseServer(sh)
+			sh.kill()
+			m.awaitBlocked(sh)
+			m.job(t, "kill "+pid+"; while grep -qs ') [^Z]' /proc/"+pid+"/stat; do sleep 0.1; done").ends(0)
+			m.attach(sh)
+			sh.done()
+			sh.exits(0)
 		},
 		"a visitor": func(t *testing.T, m *machine) {
 			job := m.leave(t, t.TempDir(), ":", "ls")

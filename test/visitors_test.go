@@ -77,7 +77,9 @@ func TestAFollowerKnowsWhetherTheChangesAreInTheFolder(t *testing.T) {
 	run(t, on(t, hosts[0], "exec", append([]string{"--detach", "--name", "near", "--dir", dir}, job...)...))
 	run(t, laptop.Command(within(t, 1), append([]string{"exec", "--connect", addresses[1], "--key", key, "--detach", "--name", "far", "--dir", t.TempDir()}, job...)...))
 	run(t, on(t, hosts[0], "exec", "--detach", "--name", "waits", "--dir", dir, "sh", "-c", ": >/tmp/made-$$; until [ -e /tmp/go ]; do :; done; echo later >other"))
-	waitUntil(t, "all have begun", func() bool { return strings.Count(run(t, on(t, hosts[1], "exec", "sh", "-c", "echo /tmp/*")), "made-") == 3 })
+	waitUntil(t, "all have begun", func() bool {
+		return strings.Count(run(t, on(t, hosts[1], "exec", "sh", "-c", "echo /tmp/*")), "made-") == 3
+	})
 	killBackgroundServers(t, home)
 	running[0].kill()
 	waitUntil(t, "no process of h0 can serve the folder", func() bool { return len(processesNaming(hosts[0].State)) == 0 })
