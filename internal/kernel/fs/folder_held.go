@@ -3,10 +3,10 @@ package fs
 import (
 	"cmp"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
@@ -16,7 +16,7 @@ import (
 // server holds a descriptor of each file and directory that stays open. If the host takes the name that the chip knows, that tells
 // where it has gone, and serves for reads and writes if it has gone altogether.
 //
-// An open waits for that (folder_open.go), and a close is told at once. Of a working directory, a running program or a mount, a
+// An open or a chdir waits for that (folder_open.go), and a close is told at once. Of a running program or a mount, a
 // kernel tells only when it has had that for a moment, or before output, by which the host could learn of it.
 
 func init() { codec.Register(tellHeld{}, (*heldTimer)(nil), (*tracer)(nil), (*holder)(nil)) }
@@ -28,7 +28,7 @@ type openFile struct {
 }
 
 func (a openFile) compare(b openFile) int {
-	return cmp.Or(cmp.Compare(a.folder.Gateway, b.folder.Gateway), cmp.Compare(a.folder.Number, b.folder.Number), compareInodes(a.inode, b.inode))
+	return cmp.Or(a.folder.compare(b.folder), compareInodes(a.inode, b.inode))
 }
 
 type openFiles struct {
@@ -143,7 +143,7 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 			g.tellNameless(n, f, file, g.files.Look(file).links)
 		}
 	}
-	if f.lingers || f.outlived && len(f.servers) == 0 {
+	if f.lingers || f.outlived || len(f.servers) > 0 {
 		gatewayPart.Of(n).tidy(n, f)
 	}
 }
@@ -179,8 +179,8 @@ type holder struct {
 	begun    bool
 	flushes  node.Round
 	question *question
-	// awaited says that a call waits for it.
-	awaited, done bool
+	// awaited says that a call waits for it. It may be done and not answered, if the server has gone.
+	awaited, done, answered bool
 	// unheld are those of its files that the server could not hold.
 	unheld []foldermsg.Unheld
 }
@@ -230,7 +230,7 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	held, answered := h.question.answer.(foldermsg.Held)
-	h.unheld, h.question = held.Unheld, nil
+	h.unheld, h.question, h.answered = held.Unheld, nil, answered
 	for _, name := range h.files {
 		if file := g.files.Get(name); file != nil {
 			file.held = g.isHeldApartFrom(nil, name) && (file.held || answered && f.held[name] > 0 && h.refusal(name) == nil)
@@ -324,7 +324,9 @@ func (r *tracer) giveUp(n *node.Node, g *gateway, file *hostFile) {
 		tale.lose(file.entry(r.file), true)
 		tellWatchers(n, tale.events)
 	}
-	if file.directory == nil {
+	if file.directory == nil && found.Stat.Links > 0 && r.folder.followed[r.file] {
+		g.files.Get(r.file).adrift = true
+	} else if file.directory == nil {
 		g.tellNameless(n, r.folder, r.file, links)
 	}
 }
@@ -332,27 +334,22 @@ func (r *tracer) giveUp(n *node.Node, g *gateway, file *hostFile) {
 func (r *tracer) step(t *node.Task, g *gateway) error {
 	n, f := t.Node, r.folder
 	if r.question == nil {
-		m := foldermsg.Locate{File: handleFor(r.file)}
-		if file := g.files.Look(r.file); file != nil && !file.removed && !file.released {
-			m.ID, m.IsDir = file.seen.ID, file.directory != nil
-			g.eachAbove(r.file, func(_ node.Name, lost *hostFile) {
-				if was, err := g.pathTo(f, lost.sharing.lastName); err == nil {
-					m.Near = path.Dir(was)
-				}
-			})
-		}
 		r.question = g.ask(n, f, r.file, func(number uint64) any {
-			m.Question = number
-			return m
+			return foldermsg.Locate{Question: number, File: handleFor(r.file)}
 		})
 	}
 	if err := r.question.wait(t); err != nil {
+		if err == abi.ESTALE && g.isDirectory(r.file) && f.held[r.file] > 0 && f.journal.term > 1 {
+			d := g.files.Get(r.file).directory
+			d.untraceable = !d.seenRemoved
+		}
 		return err
 	}
 	found := r.question.answer.(foldermsg.Located)
 	if found.Path == "" {
 		if g.isDirectory(r.file) {
-			g.files.Get(r.file).directory.departed = found.Stat.Links > 0
+			d := g.files.Get(r.file).directory
+			d.departed, d.seenRemoved, d.untraceable = found.Stat.Links > 0, found.Stat.Links == 0, false
 			postRecalls(n, r.file)
 		}
 		return nil

@@ -34,16 +34,21 @@ func (h *Holding) Directory(t *node.Task, dir Ref) (caps.Ticket, error) {
 func (p *Path) Enter(t *node.Task) (Entered, error) {
 	p.purpose = toKeep
 	for {
-		dir, err := p.Directory(t)
-		if err != nil {
-			return Entered{}, err
+		if p.more == nil || p.more.heldOpen == nil { // or else it has been found and permitted, and must be let go of
+			if _, err := p.Directory(t); err != nil {
+				return Entered{}, err
+			}
 		}
+		dir, err := p.found.Ref, error(nil)
 		entered := Entered{Dir: dir}
-		if p.mounts != nil {
+		switch err = p.holdOnHost(t, dir); {
+		case err != nil:
+		case p.mounts != nil:
 			entered, err = p.progress().holding.enter(t, &p.mounts.found)
-		} else {
+		default:
 			entered.Hold, err = p.progress().holding.Directory(t, dir)
 		}
+		p.endHoldOnHost(t.Node, dir, err)
 		if !p.stale(err) {
 			return entered, p.tooLate(err)
 		}

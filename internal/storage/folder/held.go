@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +26,7 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		}
 		s.handles.release(handle)
 	}
+	s.follow(m)
 	answer := foldermsg.Held{Question: m.Question}
 	var looks []look
 	for _, target := range m.Open {
@@ -54,16 +54,9 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 	return nil
 }
 
-// heldFiles counts those of all servers of this process.
-var heldFiles atomic.Int64
-
-// checkRoom fails as Linux does when its table of open files is full. Some room is kept for folders that have few.
+// checkRoom fails as Linux does when its table of open files is full.
 func (h *handles) checkRoom() error {
-	most := descriptorLimit() / 2
-	if len(h.open) < descriptorShare() {
-		most += descriptorLimit() / 8
-	}
-	if heldFiles.Load() >= int64(most) {
+	if descriptorsTaken.Load() >= forOpens.forJobs(len(h.open)).ceiling() {
 		return unix.ENFILE
 	}
 	return nil
@@ -71,17 +64,13 @@ func (h *handles) checkRoom() error {
 
 func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 	h.release(handle)
-	if err := h.checkRoom(); err != nil {
-		return err
-	}
 	if h.open == nil {
 		h.open, h.mapped = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}
 	}
-	fd, err := duplicate(f.fd)
-	if err != nil {
-		return err
+	fd, kept := forOpens.forJobs(len(h.open)).duplicate(f.fd)
+	if !kept {
+		return unix.ENFILE
 	}
-	heldFiles.Add(1)
 	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped}
 	if mapped {
 		h.mapped[f.id]++
@@ -94,9 +83,8 @@ func (h *handles) release(handle foldermsg.Handle) {
 	if f == nil {
 		return
 	}
-	unix.Close(f.fd)
+	closeTaken(f.fd)
 	delete(h.open, handle)
-	heldFiles.Add(-1)
 	if !f.mapped {
 		return
 	}
@@ -124,14 +112,16 @@ func (s *server) probe(ctx context.Context, m foldermsg.Probe) error {
 func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
 	answer := foldermsg.Located{Question: m.Question}
 	f, _, err := s.find(foldermsg.Target{Handle: m.File})
+	watched := s.handles.watched[m.File]
+	if watched != nil && err != nil {
+		f, err = s.systems.duplicate(watched.fd)
+	}
 	if err == nil {
-		answer.Path, _ = s.presentPath(f)
+		if answer.Path, _ = s.presentPath(f); watched != nil {
+			watched.nameless, watched.version = answer.Path == "" && f.isRegular(), f.version
+		}
 		answer.Stat, err = s.describe(f.fd, "", f.status)
 		f.close()
-	} else if m.ID != (foldermsg.FileID{}) {
-		if answer.Path = s.search(m); answer.Path != "" {
-			err = nil
-		}
 	}
 	answer.Errno = errnoOf(err)
 	return s.send(ctx, answer)

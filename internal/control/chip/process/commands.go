@@ -10,7 +10,7 @@ import (
 const (
 	InstanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME]
 	SupervisorCommand = "_supervisor" // STATE --memo NAME [--first] [--tied|--temporary]
-	FoldersCommand    = "_folders"    // STATE [--locker]
+	FoldersCommand    = "_folders"    // STATE [--locker|--background]
 	RescuerCommand    = "_rescuer"    // STATE
 	TrimCommand       = "_trim"       // STORE
 	FirstFlag         = "--first"
@@ -18,6 +18,7 @@ const (
 	RelapsesFlag      = "--relapses"
 	MemoFlag          = "--memo"
 	LockerFlag        = "--locker"
+	BackgroundFlag    = "--background"
 	TiedFlag          = "--tied"
 	TemporaryFlag     = "--temporary"
 )
