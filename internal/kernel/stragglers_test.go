@@ -96,6 +96,14 @@ func TestAJobWaitsForItsLastStage(t *testing.T) {
 					client.Send(codec.Append(nil, message.Credit{Stream: message.Stdout, Bytes: message.Window}))
 				})
 			})},
+		"that sleeps for long":       {job: message.Start{Args: []string{"much later"}}, output: len("late")},
+		"that keeps waking for long": {job: message.Start{Args: []string{"restless"}}, output: len("late")},
+		"that gets its input late": {job: message.Start{Args: []string{"reader"}}, output: len("late"),
+			heard: func(chip *sim.Chip, client *sim.Client, m any) {
+				if _, lingers := m.(message.Lingers); lingers {
+					chip.After(40*time.Second, func() { client.Send(codec.Append(nil, message.Data{Stream: message.Stdin, Bytes: []byte("x")})) })
+				}
+			}},
 		"that sleeps first":       {job: message.Start{Args: []string{"late"}}, output: len("late")},
 		"that awaits an alarm":    {job: message.Start{Args: []string{"alarm"}}, output: len("late")},
 		"that has a timeout":      {job: message.Start{Args: []string{"semaphore"}}, output: len("late")},
@@ -128,13 +136,14 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 		status int
 		note   string
 	}{
-		"waiting for an event": {job: message.Start{Args: []string{"server"}}, within: 4 * time.Second, note: "holds its output"},
-		"sleeping for long":    {job: message.Start{Args: []string{"sleeper"}}, within: 4 * time.Second, status: message.Failure, note: "holds its output"},
-		"waking often":         {job: message.Start{Args: []string{"ticker"}}, within: 30 * time.Second, status: message.Failure, note: "holds its output"},
-		"waiting for input":    {job: message.Start{Args: []string{"reader"}}, within: 4 * time.Second, status: message.Failure, note: "holds its output"},
-		"with a log":           {job: guest.withFolder(message.Start{Args: []string{"log"}}), within: 4 * time.Second, note: "open for writing"},
-		"at a signal":          {job: message.Start{Args: []string{"ticker"}}, heard: interrupt, within: 4 * time.Second, status: 128 + 15, note: "holds its output"},
-		"at the timeout":       {job: message.Start{Args: []string{"ticker"}, Timeout: int64(2 * time.Second)}, within: 4 * time.Second, status: message.TimedOut},
+		"waiting for an event":        {job: message.Start{Args: []string{"server"}}, within: 4 * time.Second, note: "holds its output"},
+		"sleeping, at a signal":       {job: message.Start{Args: []string{"sleeper"}}, heard: interrupt, within: 4 * time.Second, status: 128 + 15, note: "holds its output"},
+		"reading, at a signal":        {job: message.Start{Args: []string{"reader"}}, heard: interrupt, within: 4 * time.Second, status: 128 + 15, note: "holds its output"},
+		"sleeping after a signal":     {job: message.Start{Args: []string{"sleeper", "trap"}}, heard: interrupt, within: 6 * time.Second, status: message.Failure, note: "holds its output"},
+		"waking often after a signal": {job: message.Start{Args: []string{"ticker", "trap"}}, heard: interrupt, within: 30 * time.Second, status: message.Failure, note: "holds its output"},
+		"with a log":                  {job: guest.withFolder(message.Start{Args: []string{"log"}}), within: 4 * time.Second, note: "open for writing"},
+		"at a signal":                 {job: message.Start{Args: []string{"ticker"}}, heard: interrupt, within: 4 * time.Second, status: 128 + 15, note: "holds its output"},
+		"at the timeout":              {job: message.Start{Args: []string{"ticker"}, Timeout: int64(2 * time.Second)}, within: 4 * time.Second, status: message.TimedOut},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 1, func(seed uint64) error {
@@ -151,7 +160,7 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 func TestAHalfMadeFileKeepsItsTime(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/stragglers.c")
-	for how, status := range map[string]int{"making behind": message.Failure, "log": 0} {
+	for how, status := range map[string]int{"making for long": 0, "log": 0} {
 		eachSeed(t, 1, func(seed uint64) error {
 			e, err := straggle(guest, seed, guest.withFolder(message.Start{Args: []string{how}}), nil)
 			if err == nil && (e.status != status || e.names != 1 || time.Unix(0, e.mtime).Year() == 1970) {

@@ -60,7 +60,7 @@ type editor interface {
 func (s *session) writerFor(stream message.Stream, w io.Writer, greeting *message.Attached) io.Writer {
 	first := s.start.OutputFiles[stream]
 	switch {
-	case w == nil || isDevice(w):
+	case w == nil || hasType(w, os.ModeCharDevice):
 		return w
 	case first != nil && greeting != nil && greeting.Output[stream] > 0:
 		return plainOutput{w, errBeginningGone}
@@ -84,13 +84,13 @@ func (s *session) writerFor(stream message.Stream, w io.Writer, greeting *messag
 	return f
 }
 
-func isDevice(w io.Writer) bool {
+func hasType(w io.Writer, types os.FileMode) bool {
 	f, isFile := w.(*os.File)
 	if !isFile {
 		return false
 	}
 	info, err := f.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
+	return err == nil && info.Mode()&types != 0
 }
 
 // An outputFile does to a file on the host what the job does to its stdout or stderr.

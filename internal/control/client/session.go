@@ -76,7 +76,7 @@ type session struct {
 	owed      int      // credit for those changes
 	lastWords []string // the notes of Done
 	copied    func()   // ends the sign of progress
-	admitted  func()   // likewise, while the job waits for memory
+	waited    func()   // likewise, while the job waits for memory or for its last processes
 	debugger  *debugger
 	network   *network        // or nil
 	end       *message.Exited // as the kernel has told it
@@ -242,7 +242,7 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.dropLayer()
-	defer s.showQueued(false)
+	defer s.showWait(false, "")
 	s.startStreams(ctx, greeting)
 	if s.inputFile != nil {
 		defer s.inputFile.locks.close()
@@ -437,12 +437,15 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case message.DescriptorCall:
 		s.callDescriptor(ctx, m)
 	case message.AwaitsMemory:
-		s.showQueued(bool(m))
+		s.showWait(bool(m), "waiting for other jobs to give up memory")
+	case message.Lingers:
+		s.showWait(true, "waiting for the processes that the job has left; Ctrl-C ends that")
 	case message.Signalled:
 		if s.undelivered--; s.undelivered == 0 {
 			s.ending = 0
 		}
 	case message.Exited:
+		s.showWait(false, "")
 		s.exit(ctx, m)
 	case message.Data:
 		if m.Stream != message.Files {
@@ -476,12 +479,12 @@ func (s *session) handle(ctx context.Context, m any) error {
 	return nil
 }
 
-func (s *session) showQueued(waits bool) {
-	if s.admitted != nil {
-		s.admitted()
+func (s *session) showWait(waits bool, what string) {
+	if s.waited != nil {
+		s.waited()
 	}
-	if s.admitted = nil; waits {
-		s.admitted = s.job.Waiting("waiting for other jobs to give up memory")
+	if s.waited = nil; waits {
+		s.waited = s.job.Waiting(what)
 	}
 }
 

@@ -50,6 +50,8 @@ func (s *session) describeOutputs() {
 	for stream, w := range [...]io.Writer{message.Stdout: s.job.Stdout, message.Stderr: s.job.Stderr} {
 		if file := s.start.OutputFiles[stream]; file != nil {
 			file.FileName = s.nameFile(w.(*os.File))
+		} else if s.start.Emulated != nil {
+			s.start.Emulated.Piped[stream] = hasType(w, os.ModeNamedPipe|os.ModeSocket)
 		}
 	}
 	var stat unix.Stat_t

@@ -26,6 +26,7 @@ type client struct {
 	stranger bool
 
 	toldQueued        bool
+	toldLingers       bool
 	greeted, toldExit bool
 	sending           sending
 	gate              *inputGate // or nil
@@ -133,6 +134,10 @@ func (c *client) step(t *node.Task) error {
 	}
 	if !c.toldExit {
 		c.tellOfQueue(t)
+		if !c.toldLingers && j.lingering.isLong() {
+			c.toldLingers = true
+			n.TellClient(c.peer, message.Lingers{})
+		}
 		if tr := j.streams.transcript; j.stage <= draining || j.unsettled && !c.request.Peek || tr.behind(message.Stdout) || tr.behind(message.Stderr) {
 			return node.ErrWait
 		}

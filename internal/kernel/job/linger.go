@@ -10,17 +10,16 @@ import (
 
 // A job's first process often ends before the last stage of its pipeline has, as after `exec > >(tee log)`. So the job
 // lasts while any of its processes holds its output, or has a file open for writing in a folder of the host's, or in a root that is to be saved.
-// But a server that was left running must not hold the job for ever, so there is a patience.
+// As the reader of a pipe does on Linux, it waits however long they take. But an idle server must not hold it for ever.
 //
-// Invariant: patience is spent only while those processes get on, or sleep by their own choice. No wait for a kernel
-// or for the reader of the output counts, however long it is. Whenever it runs out, the user is told. And the job is then
-// no success, unless none of them can do anything more until somebody outside the job calls on it.
+// Invariant: the wait ends only when none of them can do anything more until somebody outside the job calls on it, or when the user
+// has asked for the end, or where a dozer's caller would not have waited on Linux. The user is told. No wait for a kernel or for the
+// reader of the output counts against them.
 const (
-	// busyPatience is for processes that keep working, dozingPatience for those that mostly sleep, and idlePatience
-	// for those that neither run nor have a time to wake at.
-	busyPatience   = 60 * node.Second
+	// idlePatience is for processes that neither run, nor have a time to wake at, nor wait for stdin.
+	idlePatience = node.Second
+	// dozingPatience is for those that do only the latter two, where nobody awaits them.
 	dozingPatience = 10 * node.Second
-	idlePatience   = node.Second
 	// The pause between two looks doubles, so that a short wait is not made long.
 	leastPause, mostPause = node.Millisecond, 100 * node.Millisecond
 )
@@ -68,11 +67,16 @@ type lingering struct {
 	// held says that the output was open when the census began. If it was not, the census finds any file that has taken its place.
 	held        bool
 	written     int64 // of the output, at the last look
-	spent, idle int64
+	dozed, idle int64
 	// cutBy is a signal by which the user has asked for the wait to end.
 	cutBy abi.Signal
 	over  bool
+	// waited is the sum of its pauses.
+	waited int64
 }
+
+// isLong reports whether the user should be told why the job has not ended.
+func (l *lingering) isLong() bool { return !l.over && l.waited > 3*idlePatience }
 
 // step returns nil once the job has all that it is going to get.
 func (l *lingering) step(t *node.Task, j *job) error {
@@ -109,19 +113,22 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	written := j.streams.transcript.written()
 	stalled := j.streams.stalled(n)
 	ran := now.Instructions != before.Instructions
-	switch dozing := l.pause * (busyPatience / dozingPatience); {
-	case stalled && written == l.written, !ran && (now.Busy > 0 || now.Travelling()):
+	working, awaited := now.Busy > 0 || now.Travelling(), j.awaitsDozers()
+	unfinished := ran || working || now.Soonest != machine.Never || j.streams.awaitInput()
+	switch {
+	case working, stalled && (ran || written == l.written), unfinished && awaited:
 		l.idle = 0
-	case ran && (now.Busy > 0 || now.Travelling() || stalled):
-		l.idle, l.spent = 0, l.spent+l.pause
-	case ran || now.Soonest <= (busyPatience-l.spent)/(busyPatience/dozingPatience):
-		l.idle, l.spent = 0, l.spent+dozing
+	case ran || now.Soonest <= dozingPatience-l.dozed:
+		l.idle, l.dozed = 0, l.dozed+l.pause
 	default:
 		l.idle += l.pause
 	}
-	l.written = written
+	wasLong := l.isLong()
+	if l.written, l.waited = written, l.waited+l.pause; l.isLong() != wasLong {
+		j.changed.WakeAll()
+	}
 	l.rest(n)
-	if l.spent < busyPatience && l.idle < idlePatience && (l.cutBy == 0 || gone) {
+	if l.dozed < dozingPatience && l.idle < idlePatience && (l.cutBy == 0 || gone) {
 		return
 	}
 	l.end(j, gone)
@@ -143,14 +150,20 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	if now.Writing {
 		j.notes.add("the job has ended, but a process that it left running still has a file of its folders open for writing: what that writes from now on may not reach the host")
 	}
-	unfinished := ran || now.Busy > 0 || now.Travelling() || now.Soonest != machine.Never || j.streams.awaitInput()
 	switch {
 	case l.cutBy != 0:
 		j.cutShort(l.cutBy)
 	case !gone && unfinished && j.exited.Status() == 0:
 		j.exited.Code = message.Failure
-		j.notes.add("that process may not have finished, so the job has failed: `wait` for it, or if it is a server, let it write only to /tmp or /dev/null")
+		j.notes.add("that process may not have finished, so the job has failed")
 	}
+}
+
+// awaitsDozers reports whether the job waits for processes that sleep until a time, or for stdin. An emulator's processes end with it, and
+// the caller of qemu-user waits for them only by reading a pipe.
+func (j *job) awaitsDozers() bool {
+	e, s := j.start.Emulated, j.streams
+	return !j.interrupted && (e == nil || e.Piped[message.Stdout] && s.stdout.isOpen() || e.Piped[message.Stderr] && s.stderr.isOpen())
 }
 
 // cutShort keeps a job from passing for a success, when the user has ended the wait for its last processes.

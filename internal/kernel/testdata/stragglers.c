@@ -53,6 +53,7 @@ static void child(int ready, int input) {
 		say(open("half", O_WRONLY | O_CREAT, 0644), "half", 4);
 		close(ready);
 		if (is("making stopped")) raise(SIGSTOP);
+		if (is("making for long")) exit(sleep(20));
 		for (;;) usleep(200000);
 	}
 	int file = is("file") || is("log") ? open("log", O_WRONLY | O_CREAT, 0644) : -1;
@@ -64,6 +65,9 @@ static void child(int ready, int input) {
 		sleep(3);
 		say(file >= 0 ? file : 1, "late", 4);
 	}
+	if (is("much later")) say_late(sleep(45));
+	for (int i = 0; is("restless"); i++)
+		if (usleep(200000), i == 200) say_late(0);
 	if (is("alarm")) {
 		signal(SIGALRM, say_late);
 		alarm(3);
@@ -106,8 +110,12 @@ int main(int argc, char **argv) {
 	}
 	close(ready[1]);
 	if (read(ready[0], block, 1) != 0) return 1;
+	if (argc > 2 && strcmp(argv[2], "trap") == 0) {
+		signal(SIGTERM, say_late);
+		pause();
+	}
 	if (is("mover")) usleep(20000);
-	if (making && !is("making behind")) pause();
+	if (making && !is("making behind") && !is("making for long")) pause();
 	if (is("tee")) {
 		say(2, "!", 1);
 		usleep(100000);

@@ -27,6 +27,8 @@ type Emulated struct {
 	Blocked abi.SigSet
 	// Descriptors are those that it begins with, beside its streams.
 	Descriptors []Descriptor
+	// Piped says which outputs have a reader who waits for their end.
+	Piped [Streams]bool
 }
 
 // A Descriptor is one that the client has inherited.

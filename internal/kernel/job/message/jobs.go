@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}, AwaitsMemory(false))
+	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}, AwaitsMemory(false), Lingers{})
 }
 
 // What a kernel keeps for clients that are not there. At a bound the writer waits, or the new job is refused.
@@ -134,6 +134,9 @@ type Waiter struct {
 
 // AwaitsMemory tells a client whether its job is now queued for that.
 type AwaitsMemory bool
+
+// Lingers tells a client that its job has waited for some seconds for the processes that the first has left.
+type Lingers struct{}
 
 // What a job may wait for.
 const (
