@@ -85,11 +85,8 @@ func TestAttachDoesNotGuessItsPlaceInAPipe(t *testing.T) {
 		{text: strings.Repeat("y\n", 9000), killedAgain: true},
 		{text: counted(4000), placed: true},
 	} {
-		pipe, notes := pipeOf(t, c.text), t.TempDir()
-		with := func(cmd *exec.Cmd) *session {
-			cmd.Env = append(cmd.Environ(), "TMPDIR="+notes)
-			return begin(t, reading(pipe, cmd))
-		}
+		pipe := pipeOf(t, c.text)
+		with := func(cmd *exec.Cmd) *session { return begin(t, reading(pipe, cmd)) }
 		unread := func() int { return must(unix.IoctlGetInt(int(pipe.Fd()), unix.TIOCINQ))(t) }
 		waitUntil(t, "the input", func() bool { return unread() == len(c.text) })
 		first := with(on(t, chip, "exec", "--name", "j", "sh", "-c", "head -c 2; "+readOnGo(1000)+"; "+awaitGo+"; cat"))
@@ -98,7 +95,7 @@ func TestAttachDoesNotGuessItsPlaceInAPipe(t *testing.T) {
 		run(t, on(t, chip, "exec", "sh", "-c", "touch /tmp/go; until rm /tmp/read 2>/dev/null; do sleep 0.02; done"))
 		first.kill()
 		if !c.noted {
-			notes = t.TempDir()
+			onHost(t, chip.State, "rm -r pipes")
 		}
 		second := with(on(t, chip, "attach", "j"))
 		second.awaitSaid("ready")

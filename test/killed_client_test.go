@@ -11,7 +11,7 @@ import (
 
 // lateBytes ends a command whose job appends a byte every 20 ms, and counts those that come after its end.
 func lateBytes(t *testing.T, chip *rig.Chip, command string, end func(*session)) int64 {
-	cmd := emulatorScript(t, chip, "", "exec "+command+" "+compile(t, crossCompiler, "testdata/beat.c")+" beats")
+	cmd := emulatorScript(t, chip, "", "exec "+command+" beats")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	size := func() int64 { return must(os.Stat(cmd.Dir + "/beats"))(t).Size() }
 	s := begin(t, cmd)
@@ -34,6 +34,7 @@ func TestAKilledCommandsJobStopsWithIt(t *testing.T) {
 	kill := func(s *session) { must(0, s.cmd.Process.Kill())(s.t) }
 	check := func(t *testing.T, chip *rig.Chip, command string, end func(*session)) {
 		var late []int64
+		command += " " + compile(t, crossCompiler, "testdata/beat.c")
 		for range tries {
 			if late = append(late, lateBytes(t, chip, command, end)); late[len(late)-1] <= most {
 				return

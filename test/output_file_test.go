@@ -182,9 +182,16 @@ func TestAttachGivesTheFileThatTheJobHasMade(t *testing.T) {
 		first := writing(t, dir+"/first", os.O_TRUNC, on(t, chip, "exec", "sh", "-c", "echo ready >&2; "+awaitGo+"; test -f /dev/stdout && touch /tmp/past; "+mendsItsHeader))
 		first.awaitSaid("ready")
 		must(0, first.cmd.Process.Signal(signal))(t)
-		run(t, on(t, chip, "exec", "--timeout", "1m", "sh", "-c", "touch /tmp/go; until rm /tmp/past 2>/dev/null; do sleep 0.02; done"))
+		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+		past := on(t, chip, "exec", "--timeout", "1m", "sh", "-c", "until rm /tmp/past 2>/dev/null; do sleep 0.02; done")
+		if signal == syscall.SIGKILL {
+			run(t, past)
+		}
 		id := jobsOf(t, chip)[0].ID.String()
 		begin(t, on(t, chip, "attach", id)).ends(125, "moved about in the file", "the chip keeps job")
+		if signal == syscall.SIGSTOP { // the job's look at its output has waited until that client was displaced
+			run(t, past)
+		}
 		_ = first.cmd.Process.Kill()
 		_ = first.cmd.Wait()
 

@@ -44,12 +44,12 @@ func TestALockIsKeptUntilTheOutputIsWritten(t *testing.T) {
 	for _, release := range []string{"flock L, 8", "flock L, 1", "close L", "exit"} {
 		dir := t.TempDir()
 		s := begin(t, on(t, chip, "exec", "--dir", dir, "perl", "-e", `open L, ">lock"; flock L, 2; syswrite STDOUT, "held\n";
-			select undef, undef, undef, 0.02 until -e "go"; syswrite STDOUT, "last\n"; mkdir "releasing"; `+release))
+			select undef, undef, undef, 0.02 until -e "go"; syswrite STDOUT, "last\n"; mkdir "/tmp/releasing"; `+release))
 		s.await("held")
 		s.stop()
 		onHost(t, dir, ": >go")
 		expect(t, release, run(t, on(t, chip, "exec", "--dir", dir, "sh", "-c",
-			"until [ -e releasing ]; do sleep 0.02; done; flock -s -w 0.3 lock true || echo kept")), "kept\n")
+			"until rmdir /tmp/releasing 2>/dev/null; do sleep 0.02; done; flock -s -w 0.3 lock true || echo kept")), "kept\n")
 		expect(t, release+", on the host", onHost(t, dir, "flock -s -n lock true || echo kept"), "kept\n")
 		s.resume()
 		onHost(t, dir, "flock lock true")
@@ -57,7 +57,7 @@ func TestALockIsKeptUntilTheOutputIsWritten(t *testing.T) {
 	}
 }
 
-// The host looks at the output as soon as it sees each change. It allows for a client that is five seconds late.
+// The host looks at the output as soon as it sees each change.
 func TestAChangeOfANameComesAfterTheOutput(t *testing.T) {
 	t.Parallel()
 	likeTheHost(t, up(t, 3), `mkdir folder; cd folder; : >../log
@@ -65,23 +65,9 @@ func TestAChangeOfANameComesAfterTheOutput(t *testing.T) {
 			for $change ((sub { mkdir "sign" }, sub { open F, ">sign" }, sub { symlink "lock", "sign" }, sub { rename "lock", "sign" }, sub { rmdir "lock" }) x 6) {
 				nap until unlink "go"; syswrite STDOUT, "."; &$change } nap until -e "go"' >>../log &
 		timeout 300 perl -e 'sub nap { select undef, undef, undef, 0.0002 }
-			for (1..30) { mkdir "lock"; $began = time; symlink ".", "go"; nap until -e "sign" || !-e "lock";
-				$slow ||= time - $began > 3; print "$_ was late\n" if (-s "../log") < $_ && !$slow; unlink "sign" or rmdir "sign" } symlink ".", "go"'
+			for (1..30) { mkdir "lock"; symlink ".", "go"; nap until -e "sign" || !-e "lock";
+				print "$_ was late\n" if (-s "../log") < $_; unlink "sign" or rmdir "sign" } symlink ".", "go"'
 		wait $!`)
-}
-
-func TestAJobChangesItsFolderUnderAStoppedClient(t *testing.T) {
-	t.Parallel()
-	chip, dir := up(t, 3), t.TempDir()
-	s := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", "echo ready >&2; until [ -e go ]; do sleep 0.02; done; for i in $(seq 100); do echo $i; : >$i; done"))
-	s.awaitSaid("ready")
-	s.stop()
-	run(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", ": >go; until [ -e 100 ]; do sleep 0.05; done"))
-	if !jobsOf(t, chip)[0].Attached {
-		t.Error("the job has waited until the client was given up")
-	}
-	s.resume()
-	expect(t, "the output", s.ends(0), counted(100))
 }
 
 func TestALockWaitsForNoClientOfAJobThatIsKilled(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"rookery/internal/harness/need"
 )
@@ -87,16 +88,19 @@ func TestAVisitorFindsTheOutputOfItsJobByName(t *testing.T) {
 	outer.ends(0)
 }
 
-func TestAVisitorDoesNotWaitForAStoppedClient(t *testing.T) {
+func TestAVisitorWaitsForTheOutputOfAStoppedClient(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()
 	s := writing(t, dir+"/log", os.O_TRUNC, on(t, chip, "exec", "--name", "outer", "--dir", dir, "sh", "-c",
 		"echo ready >&2; "+awaitGo+"; echo one; touch /tmp/past; "+awaitGo))
 	s.awaitSaid("ready")
-	must(0, s.cmd.Process.Signal(syscall.SIGSTOP))(t)
-	visit := "touch /tmp/go; until [ -e /tmp/past ]; do sleep 0.02; done; stat -c %n log; touch /tmp/go"
-	expect(t, "the visitor", run(t, on(t, chip, "exec", "--in", "outer", "--timeout", "1m", "sh", "-c", visit)), "log\n")
-	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
+	s.stop()
+	visitor := begin(t, on(t, chip, "exec", "--in", "outer", "sh", "-c",
+		"touch /tmp/go; until [ -e /tmp/past ]; do sleep 0.02; done; echo looking >&2; cat log; touch /tmp/go"))
+	visitor.awaitSaid("looking")
+	time.Sleep(outwaitGuesses)
+	s.resume()
+	expect(t, "what the visitor read", visitor.ends(0), "one\n")
 	s.ends(0)
 }
 

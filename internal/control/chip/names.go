@@ -12,7 +12,7 @@ import (
 var ownNames = []string{
 	"addresses.json", "advice.json", allWellName, blockedName, "chip.json", statedir.DescriptionCopy, "claims", "collected", highestFile, "counts",
 	"date-set", "down", "faults.json", "files", "folders", "holdings", "image-whole", "instances", "members.copy.json", "members.json", "no-decrees",
-	"outages", "probe", "processes", "replaced", "rescue", statedir.BinaryName, "room", "roots", "roots.old", "sieve", "sockets", "stable", "stamps",
+	"outages", "pipes", "probe", "processes", "replaced", "rescue", statedir.BinaryName, "room", "roots", "roots.old", "sieve", "sockets", "stable", "stamps",
 	statedir.StartsTally, "stocked", "synced", "trees", "unborn", "uses-store", "vote.json",
 }
 

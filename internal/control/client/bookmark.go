@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"rookery/internal/control/chip"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/hostfile"
 )
@@ -29,9 +31,12 @@ type entry struct {
 // A place says that the pipe begins at From, or anywhere up to To if the client was killed within the call that consumed it.
 type place struct{ From, To int64 }
 
-// newBookmark takes the job's nonce, which no other user can guess.
-func newBookmark(nonce uint64, pipe message.PipeID) *bookmark {
-	b := &bookmark{path: filepath.Join(os.TempDir(), fmt.Sprintf("rookery-pipe-%x-%x-%x", nonce, pipe.Device, pipe.Inode))}
+// bookmarkFolder is in the state folder, or in what stands for that outside the chip. Each name there begins with a job's id.
+const bookmarkFolder = "pipes"
+
+// newBookmark takes the job's nonce too, since an id comes again after the chip has been put back to a backup.
+func newBookmark(c *chip.Chip, id message.JobID, nonce uint64, pipe message.PipeID) *bookmark {
+	b := &bookmark{path: filepath.Join(c.Path(bookmarkFolder), fmt.Sprintf("%d-%x-%x-%x", id, nonce, pipe.Device, pipe.Inode))}
 	b.last, _ = b.get()
 	return b
 }
@@ -41,7 +46,8 @@ func (b *bookmark) put(p place) {
 		return
 	}
 	if b.file == nil {
-		_ = os.Remove(b.path) // an earlier client's
+		_ = os.Mkdir(filepath.Dir(b.path), 0o700) // it is usually there
+		_ = os.Remove(b.path)                     // an earlier client's
 		b.file, _ = os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	}
 	b.last.Place = p
@@ -80,9 +86,33 @@ func (b *bookmark) close() {
 	}
 }
 
-// remove is for a job that has been collected.
-func (b *bookmark) remove() {
-	if b != nil {
-		_ = os.Remove(b.path) // there may be none
+// bookmarks are the paths of those that there were at one time, by job.
+type bookmarks map[message.JobID][]string
+
+func findBookmarks(c *chip.Chip) bookmarks {
+	all := bookmarks{}
+	entries, _ := os.ReadDir(c.Path(bookmarkFolder)) // there may be none
+	for _, e := range entries {
+		var id message.JobID
+		if _, err := fmt.Sscanf(e.Name(), "%d-", &id); err == nil {
+			all[id] = append(all[id], filepath.Join(c.Path(bookmarkFolder), e.Name()))
+		}
+	}
+	return all
+}
+
+// remove is for a job that the chip has forgotten.
+func (all bookmarks) remove(id message.JobID) {
+	for _, path := range all[id] {
+		_ = os.Remove(path) // another command may have
+	}
+}
+
+// keepOnly is given every job that the chip has had since they were found. The others may have been collected or discarded from elsewhere.
+func (all bookmarks) keepOnly(jobs []message.Job) {
+	for id := range all {
+		if !slices.ContainsFunc(jobs, func(j message.Job) bool { return j.ID == id }) {
+			all.remove(id)
+		}
 	}
 }

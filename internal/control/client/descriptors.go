@@ -21,6 +21,7 @@ type descriptor struct {
 	// numbers are its own and those of its copies. There are none once it is closed.
 	numbers []int
 	appends bool // the description has O_APPEND
+	flags   sharedFlags
 	pipe    bool
 	seen    unix.Stat_t // after the last call
 }
@@ -142,7 +143,7 @@ func (d *descriptor) write(fd int, m message.DescriptorCall) (int, error) {
 	return unix.Pwritev2(fd, [][]byte{data}, at, flags)
 }
 
-// writeWithoutAppending is for a job that has cleared O_APPEND. The host's flag stays, since nobody would hear that the job had set it again.
+// writeWithoutAppending is for a call that was made without O_APPEND, which the host's description has.
 func writeWithoutAppending(fd int, data []byte, position int64) (int, error) {
 	file, err := os.OpenFile("/proc/self/fd/"+strconv.Itoa(fd), os.O_WRONLY, 0)
 	if err != nil {

@@ -228,7 +228,7 @@ func (in *input) run(ctx context.Context, r io.Reader, some bool) {
 		}
 		some = some || n > 0
 		if errors.Is(err, syscall.EAGAIN) {
-			time.Sleep(retryPause)
+			awaitReady(r, unix.POLLIN)
 		} else if err != nil {
 			in.end(ctx, err, some)
 			if !in.typed {

@@ -9,8 +9,6 @@ import (
 	"os"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"rookery/internal/kernel/job/message"
 )
 
@@ -107,12 +105,13 @@ func (s *session) inspectInput(ctx context.Context, m message.InspectOutput) mes
 // measureInput answers a Measure.
 func (s *session) measureInput(ctx context.Context) {
 	now := describeInput(s.job.Stdin)
-	var stat unix.Stat_t
+	var attributes message.Attributes
 	if f := s.inputFile; f != nil {
-		now.Some = now.Size > f.next.Load()
-		now.Regular = now.Regular && unix.Fstat(int(f.file.Fd()), &stat) == nil
+		var err error
+		attributes, err = attributesOf(f.file)
+		now.Some, now.Regular = now.Size > f.next.Load(), now.Regular && err == nil
 	}
-	if grown := s.input.measured(ctx, now, stat.Ctim.Nano()); grown {
+	if grown := s.input.measured(ctx, now, attributes); grown {
 		go s.input.run(ctx, s.inputFile, true)
 	}
 }
@@ -145,13 +144,13 @@ func (s *summer) Write(data []byte) (int, error) {
 }
 
 // measured tells the kernel how the file is now, and reports whether it has grown since its end was read.
-func (in *input) measured(ctx context.Context, now message.Source, ctime int64) (grown bool) {
+func (in *input) measured(ctx context.Context, now message.Source, attributes message.Attributes) (grown bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	grown = in.ended && in.cutBy == "" && now.Regular && now.Some
 	if grown {
 		in.ended, in.endSent = false, false
 	}
-	in.link.send(ctx, message.Measured{Known: now.Regular, Size: now.Size, Mtime: now.Mtime, Ctime: ctime, More: !in.endSent})
+	in.link.send(ctx, message.Measured{Known: now.Regular, Size: now.Size, Attributes: attributes, More: !in.endSent})
 	return grown
 }

@@ -27,7 +27,7 @@ const (
 var errSharedInput = errors.New("another program read the job's input at the same moment as the job, so both may have got the same bytes, or neither: " +
 	"do not trust what they made, and give each an input of its own")
 
-var errLostPlace = errors.New("the pipe's bytes repeat, and the job's last client was killed just as it read from it, or left no note in this $TMPDIR, " +
+var errLostPlace = errors.New("the pipe's bytes repeat, and the job's last client was killed just as it read from it, or could leave no note of its place, " +
 	"so the job may have missed some: do not trust what it made")
 
 // A doubt is why a job's input cannot be trusted. The greater is the graver.

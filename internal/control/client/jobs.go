@@ -20,6 +20,7 @@ func Jobs(ctx context.Context, c *chip.Chip) ([]message.Job, error) {
 
 // ListJobs is Jobs, but may give up on kernels sooner.
 func ListJobs(ctx context.Context, c *chip.Chip, question message.ListJobs) (jobs []message.Job, _ error) {
+	noted := findBookmarks(c)
 	l, err := askAny(ctx, c, question)
 	if err != nil {
 		return nil, err
@@ -45,6 +46,8 @@ func ListJobs(ctx context.Context, c *chip.Chip, question message.ListJobs) (job
 	}
 	if len(silent) > 0 {
 		err = fmt.Errorf("the jobs of kernels %v are missing: %w", silent, cmp.Or(err, noAnswer(c)))
+	} else {
+		noted.keepOnly(jobs)
 	}
 	slices.SortFunc(jobs, func(a, b message.Job) int { return cmp.Compare(a.ID, b.ID) })
 	return jobs, err
@@ -59,6 +62,9 @@ func Kill(ctx context.Context, c *chip.Chip, id message.JobID, discard bool) (al
 	l, answer, err := question[message.Killed](ctx, c, id, message.Kill{Job: id, Discard: discard})
 	if err == nil {
 		l.Close()
+	}
+	if err == nil && discard {
+		findBookmarks(c).remove(id)
 	}
 	return answer.Already, err
 }
@@ -77,6 +83,9 @@ func KillAll(ctx context.Context, c *chip.Chip, discard bool) error {
 		l, _, err := question[message.Killed](ctx, c, jobs[i].ID, message.Kill{Job: jobs[i].ID, Discard: discard, IfThere: true})
 		if err == nil {
 			l.Close()
+		}
+		if err == nil && discard {
+			findBookmarks(c).remove(jobs[i].ID)
 		}
 		return err
 	}))

@@ -331,7 +331,7 @@ func writeAll(w io.Writer, data []byte) error {
 		data = data[n:]
 		switch {
 		case errors.Is(err, syscall.EAGAIN):
-			time.Sleep(retryPause)
+			awaitReady(w, unix.POLLOUT)
 		case errors.Is(err, syscall.ECONNRESET) && isUnixSocket(w):
 			return syscall.EPIPE // its reader has left with bytes unread. On a network this may be a failure instead
 		case err != nil:

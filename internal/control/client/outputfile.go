@@ -102,6 +102,8 @@ type outputFile struct {
 	shift, floor int64
 	// otherMode says that the file differs in O_APPEND from the job's, so that its offset cannot follow the job's edits.
 	otherMode bool
+	// modeChanged says that the job has made it differ so. What the job wrote earlier may be yet to come.
+	modeChanged bool
 	// byPosition says that the job's offset is kept in offset, and is not the file's.
 	byPosition bool
 	offset     int64
@@ -109,7 +111,16 @@ type outputFile struct {
 }
 
 func (f *outputFile) Write(data []byte) (int, error) {
-	if !f.byPosition {
+	switch {
+	case f.modeChanged && f.appends:
+		return len(data), f.appendAndMove(data)
+	case f.modeChanged:
+		end, err := f.file.Seek(int64(len(data)), io.SeekCurrent)
+		if err != nil {
+			return 0, err
+		}
+		return len(data), f.writeAt(data, end-int64(len(data)))
+	case !f.byPosition:
 		return f.file.Write(data)
 	}
 	edit := message.Edit{Kind: message.WriteAt, Position: f.offset}
@@ -193,6 +204,12 @@ func setAttribute(file *os.File, e message.Edit) error {
 	return os.Chtimes(descriptorPath(file), time.Time{}, time.Unix(0, e.Position))
 }
 
+func attributesOf(f *os.File) (message.Attributes, error) {
+	var s unix.Stat_t
+	err := unix.Fstat(int(f.Fd()), &s)
+	return message.Attributes{Permissions: s.Mode & 0o777, Links: uint32(s.Nlink), Atime: s.Atim.Nano(), Mtime: s.Mtim.Nano(), Ctime: s.Ctim.Nano()}, err
+}
+
 func descriptorPath(f *os.File) string { return "/proc/self/fd/" + strconv.Itoa(int(f.Fd())) }
 
 // atOffset has pwritev2 use the offset, and move it.
@@ -217,8 +234,14 @@ func (f *outputFile) writeAt(data []byte, position int64) error {
 	if err == nil && flags&unix.O_APPEND != 0 { // with which Linux appends whatever the position
 		return f.withFlags(os.O_WRONLY, func(file *os.File) (int, error) { return file.WriteAt(data, position) })
 	}
-	_, err = f.file.WriteAt(data, position)
-	return err
+	for len(data) > 0 { // os.File refuses if it had that flag at first
+		count, err := unix.Pwrite(int(f.file.Fd()), data, position)
+		if err != nil {
+			return &os.PathError{Op: "write", Path: f.file.Name(), Err: err}
+		}
+		data, position = data[count:], position+int64(count)
+	}
+	return nil
 }
 
 // withFlags opens the file again, as the job has. The flags of the descriptor that it came by belong to other commands too.
@@ -234,9 +257,7 @@ func (f *outputFile) withFlags(flags int, use func(*os.File) (int, error)) error
 // inspect answers in the job's positions.
 func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
 	state := message.OutputState{Stream: m.Stream, OfLock: m.Lock != nil}
-	if pair, isPair := w.(*outputPair); isPair {
-		w = pair.writers[m.Stream]
-	}
+	w = writerOf(w, m.Stream)
 	state.Syncs = syncs(w)
 	f, isFile := w.(*outputFile)
 	if !isFile {
@@ -246,7 +267,10 @@ func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
 		state.Obstacle, state.Errno = f.locks.lock(*m.Lock)
 	}
 	now := describeInput(f.file)
-	state.Known, state.Offset, state.Size, state.Mtime = now.Regular, max(f.floor, now.Offset)-f.shift, now.Size-f.shift, now.Mtime
+	state.Known, state.Offset, state.Size = now.Regular, max(f.floor, now.Offset)-f.shift, now.Size-f.shift
+	if a, err := attributesOf(f.file); err == nil && f.shift == 0 {
+		state.Attributes = &a
+	}
 	if f.byPosition {
 		state.Offset = f.offset
 	}

@@ -26,6 +26,14 @@ func (p *outputPair) edit(e message.Edit, data []byte) error {
 	return applyEdit(p.writers[p.current], e, data)
 }
 
+// writerOf returns w, unless that is an outputPair.
+func writerOf(w io.Writer, stream message.Stream) io.Writer {
+	if p, isPair := w.(*outputPair); isPair {
+		return p.writers[stream]
+	}
+	return w
+}
+
 // turnTo returns the step by which an outputPair goes on with another stream.
 func turnTo(w io.Writer, stream message.Stream) func() {
 	return func() {

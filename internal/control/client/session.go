@@ -69,6 +69,7 @@ type session struct {
 	inputFile *inputFile // or nil
 	inputPipe *inputPipe // or nil
 	outputs   [message.Streams]*output
+	flags     [message.Streams]sharedFlags
 	broken    chan struct{} // is nudged when an output fails, if that ends the session
 	received  [message.Streams]int64
 	sums      [message.Streams]message.Sum
@@ -349,9 +350,8 @@ func (s *session) close(ctx context.Context, err error) error {
 	case err != nil:
 		return s.withAdvice(err)
 	case whole && s.complete:
-		s.collect(ctx)
-		if s.inputPipe != nil {
-			s.inputPipe.bookmark.remove()
+		if s.collect(ctx); s.outlivesClient() {
+			findBookmarks(s.chip).remove(s.id)
 		}
 	case s.complete:
 		s.note("not all of the output was written; %s", cmp.Or(s.kept(), "the rest is lost"))
@@ -434,6 +434,8 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.inspectOutput(ctx, m)
 	case message.AwaitOutput:
 		go s.confirmOutput(ctx, s.link.Load(), m)
+	case message.StatusFlags:
+		s.setStatusFlags(m)
 	case message.DescriptorCall:
 		s.callDescriptor(ctx, m)
 	case message.AwaitsMemory:

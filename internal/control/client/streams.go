@@ -15,8 +15,15 @@ import (
 	"rookery/internal/storage/hostfile"
 )
 
-// retryPause follows an EAGAIN. That is no failure: another program that shares the stream has made it non-blocking.
-const retryPause = 5 * time.Millisecond
+// awaitReady follows an EAGAIN. That is no failure: the job, or another program that shares the stream, has made it non-blocking.
+func awaitReady(stream any, event int16) {
+	const longest = 5 * time.Millisecond
+	if f, isFile := stream.(*os.File); isFile {
+		pollEvents(int(f.Fd()), event, int(longest.Milliseconds()))
+	} else {
+		time.Sleep(longest)
+	}
+}
 
 // startStreams starts the goroutines that carry the job's streams.
 func (s *session) startStreams(ctx context.Context, greeting *message.Attached) {
@@ -98,7 +105,7 @@ func (s *session) startInput(ctx context.Context, greeting *message.Attached, sa
 		}
 		s.inputPipe = &inputPipe{in: s.input, peeker: peeker}
 		if s.outlivesClient() {
-			s.inputPipe.bookmark = newBookmark(s.start.Nonce, source.Pipe)
+			s.inputPipe.bookmark = newBookmark(s.chip, s.id, s.start.Nonce, source.Pipe)
 			s.inputPipe.doubt = s.inputPipe.bookmark.last.Doubt
 		}
 		if greeting != nil {

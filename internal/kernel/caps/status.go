@@ -47,10 +47,19 @@ func (Describe) Apply(_ *node.Task, d *Description) (any, error) {
 type SetFlags struct{ Flags, Mask uint32 }
 
 // Apply implements Operation.
-func (s SetFlags) Apply(_ *node.Task, d *Description) (any, error) {
+func (s SetFlags) Apply(t *node.Task, d *Description) (any, error) {
 	mask := s.Mask & (abi.O_APPEND | abi.O_NONBLOCK | abi.O_NOATIME | abi.O_DIRECT | d.Flags&abi.O_ASYNC)
+	before := d.Flags
 	d.Flags = d.Flags&^mask | s.Flags&mask
+	if file, shared := d.File().(FlagsShared); shared && !d.Cap.Derived {
+		file.FlagsChanged(t.Node, before, d.Flags)
+	}
 	return nil, nil
+}
+
+// FlagsShared is a File whose root description stands for one of the host's, and hears of each SetFlags on that.
+type FlagsShared interface {
+	FlagsChanged(n *node.Node, before, after uint32)
 }
 
 // Unread is the Operation of FIONREAD. Its answer is an int64.

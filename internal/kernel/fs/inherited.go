@@ -16,6 +16,7 @@ type HostDescription interface {
 	Read(t *node.Task, c *caps.Call, size int) ([]byte, error)
 	Write(t *node.Task, c *caps.Call, data []byte) (int, error)
 	caps.HostShared
+	caps.FlagsShared
 	Syncer
 	LockedOutside
 	Close(t *node.Task, c *caps.Call) error
@@ -83,6 +84,11 @@ func (f *inherited) Size(t *node.Task, c *caps.Call) (int64, error) { return f.f
 // SeekHole implements caps.Sparse.
 func (f *inherited) SeekHole(t *node.Task, c *caps.Call, offset int64, hole bool) (int64, error) {
 	return f.file.SeekHole(t, c, offset, hole)
+}
+
+// FlagsChanged implements caps.FlagsShared.
+func (f *inherited) FlagsChanged(n *node.Node, before, after uint32) {
+	f.host.FlagsChanged(n, before, after)
 }
 
 // SeekOnHost implements caps.HostShared.

@@ -10,11 +10,11 @@ import (
 //
 // Invariant: such a lock is given up or weakened only after the client has written what the job had printed. It waits before it
 // takes the file's turn, so that a client which is stopped holds up no other lock. A change by a path waits likewise, since
-// a name may be a lock too, or a sign that the output is whole. But a job must go on under a stopped client, so that wait is brief.
+// a name may be a lock too, or a sign that the output is whole.
 
 // AwaitOutput is served at the home of a job's name. It is answered once the job's client, if it has one, has written the
-// output so far. A brief one is also answered once the client is some seconds behind. Package job sets it.
-var AwaitOutput func(job node.Name, brief bool) node.Request
+// output so far. One that restarts fails with ERESTARTNOINTR to let a signal in. Package job sets it.
+var AwaitOutput func(job node.Name, restarts bool) node.Request
 
 // An outputWait comes before one change of a live file's locks.
 type outputWait struct {
@@ -37,7 +37,7 @@ func (w *outputWait) step(t *node.Task, file node.Name, ends func(lock) bool) er
 	return w.round.Wait()
 }
 
-// awaitOutput returns nil or ErrWait. It comes before the use of a last name.
+// awaitOutput returns nil, ErrWait or ERESTARTNOINTR. It comes before the use of a last name.
 func (p *Path) awaitOutput(t *node.Task) error {
 	job := p.caller.Printer
 	if p.purpose != toChange || p.stage != atName || p.dir.Volume.Kind != Live || job == (node.Name{}) {
@@ -47,7 +47,11 @@ func (p *Path) awaitOutput(t *node.Task) error {
 	if round.Len() == 0 {
 		round.Ask(t, job.Home, AwaitOutput(job, true))
 	}
-	return round.Wait()
+	if err := round.Wait(); err != nil {
+		return err
+	}
+	_, err := round.Answer(0)
+	return err
 }
 
 // replaces reports whether setting l takes away some of an older lock.

@@ -20,7 +20,7 @@ import (
 //
 //   - Output is written after earlier changes by name, through the outputGate.
 //   - A call by name waits until the client has written earlier output, and the folder has seen that.
-//   - Once the job may have rewritten the file by name, whatever looks at the stream first shows the host those changes, and
+//   - Once the job may have changed the file by name, whatever looks at the stream first shows the host those changes, and
 //     then asks the client. Nothing that was sent ahead counts any more.
 
 func init() {
@@ -29,15 +29,16 @@ func init() {
 
 // alias is what a stream knows of the uses of its name.
 type alias struct {
-	opens     int
-	rewritten bool
+	opens int
+	// used says that the job may have changed the file's attributes so, and rewritten its bytes.
+	used, rewritten bool
 }
 
 // A streamName is an fs.AliasedStream.
 type streamName struct {
 	Job    message.JobID
 	Stream message.Stream
-	// Visited says that it is used by a visitor, who must neither hold the job up nor wait long for its client.
+	// Visited says that it is used by a visitor, who must not hold the job up.
 	Visited bool
 }
 
@@ -117,10 +118,9 @@ type usingAlias struct {
 	Name streamName
 	Use  fs.AliasUse
 
-	begun    bool
-	wait     orderWait
-	patience grace
-	call     caps.Call
+	begun bool
+	wait  orderWait
+	call  caps.Call
 }
 
 func (u *usingAlias) Serve(t *node.Task) (any, error) {
@@ -129,7 +129,7 @@ func (u *usingAlias) Serve(t *node.Task) (any, error) {
 		return nil, nil
 	}
 	if !u.begun {
-		u.begun, alias.rewritten = true, alias.rewritten || u.Use.Rewrites
+		u.begun, alias.used, alias.rewritten = true, true, alias.rewritten || u.Use.Rewrites
 		if u.Use.Opens && !u.Name.Visited {
 			alias.opens++
 		}
@@ -139,8 +139,6 @@ func (u *usingAlias) Serve(t *node.Task) (any, error) {
 		return nil, nil
 	case u.Use.Syncs:
 		return nil, out.Sync(t, &u.call)
-	case u.Name.Visited && !u.Use.Rewrites && out.isOverdue(t, &u.patience):
-		return nil, nil
 	}
 	err := u.wait.forFolder(t, out)
 	if u.Use.Opens && err != node.ErrWait {
@@ -261,15 +259,20 @@ func (w *orderWait) forHost(t *node.Task, j *job) error {
 // forOutput waits until the client may be asked about an output.
 func (w *orderWait) forOutput(t *node.Task, f *outputFile) error {
 	if !w.begun {
-		w.begin(t.Node, ordering{job: f.job, shows: f.alias.rewritten && f.hasClient()})
+		w.begin(t.Node, ordering{job: f.job, shows: f.alias.used && f.hasClient()})
 	}
 	return w.wait(t)
 }
 
-// forInput waits until the client may be asked about stdin.
+// forInput waits until the client may be asked about the bytes of stdin.
 func (w *orderWait) forInput(t *node.Task, f *inputFile) error {
+	return w.forQuestion(t, f, f.alias.rewritten)
+}
+
+// forQuestion is forInput for a question that the job's changes by name matter to, or do not.
+func (w *orderWait) forQuestion(t *node.Task, f *inputFile, shows bool) error {
 	if !w.begun {
-		o := ordering{job: f.job, shows: f.alias.rewritten}
+		o := ordering{job: f.job, shows: shows}
 		for _, out := range f.outputs {
 			if out != nil && out.state.IsStdin {
 				o.flushes = append(o.flushes, out)

@@ -63,7 +63,7 @@ func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *pr
 		return err
 	}
 	if d.Shared {
-		ticket = fs.Inherit(t.Node, ticket, d.Flags, max(0, d.Offset), &hostDescription{job: j, number: d.Number})
+		ticket = fs.Inherit(t.Node, ticket, d.Flags, max(0, d.Offset), new(newHostDescription(j, d.Number)))
 	}
 	addCopy(t.Node, p.Files, ticket.Cap, d.Number)
 	ticket.Drop(t.Node)
@@ -147,15 +147,18 @@ func (h *hostCall) step(t *node.Task) error {
 
 // A hostDescription is an fs.HostDescription.
 type hostDescription struct {
-	job    *job
-	number int
+	hostFlags
 	locked bool // by the job, at some time
+}
+
+func newHostDescription(j *job, number int) hostDescription {
+	return hostDescription{hostFlags: hostFlags{job: j, descriptor: number}}
 }
 
 // call makes the call once, however often it is stepped. Once that has been sent it cannot begin again, so a signal waits for the client.
 func (d *hostDescription) call(t *node.Task, c *caps.Call, request message.DescriptorCall) (*message.DescriptorResult, error) {
 	if c.State == nil {
-		request.Descriptor, request.Bytes = d.number, slices.Clone(request.Bytes)
+		request.Descriptor, request.Bytes = d.descriptor, slices.Clone(request.Bytes)
 		h := &hostCall{job: d.job, request: request}
 		c.State = h
 		t.Node.Spawn(h)
@@ -230,7 +233,7 @@ func (d *hostDescription) LockOutside(t *node.Task, c *caps.Call, l fs.OutsideLo
 // Close lets the description's locks go, if no program of the host's has it too.
 func (d *hostDescription) Close(t *node.Task, c *caps.Call) error {
 	if c.State == nil && d.job.stage == running {
-		h := &hostCall{job: d.job, request: message.DescriptorCall{Descriptor: d.number, Kind: message.CloseCall}}
+		h := &hostCall{job: d.job, request: message.DescriptorCall{Descriptor: d.descriptor, Kind: message.CloseCall}}
 		c.State = h
 		t.Node.Spawn(h)
 	}

@@ -20,7 +20,8 @@ type namelessFile struct {
 }
 
 func openNamelessFile(n *node.Node, j *job, d message.Descriptor) caps.Ticket {
-	f := &namelessFile{stream: stream{stat: j.streams.stderr.stat}, host: hostDescription{job: j, number: d.Number}}
+	host := newHostDescription(j, d.Number)
+	f := &namelessFile{stream: stream{stat: j.streams.stderr.stat, hostFlags: host.hostFlags}, host: host}
 	f.stat.Mode, f.stat.Dev, f.stat.Ino = abi.S_IFREG|d.Nameless.Permissions&0o777, fs.HostDevice(d.Nameless.Device), d.Nameless.Inode
 	f.stat.Nlink = 0
 	ticket := caps.NewRoot(n, f, d.Flags&(abi.O_ACCMODE|abi.O_APPEND)|abi.O_LARGEFILE, d.Nameless.Path)

@@ -32,7 +32,8 @@ const (
 )
 
 func openInheritedPipe(n *node.Node, j *job, d message.Descriptor) caps.Ticket {
-	p := &inheritedPipe{stream: stream{stat: j.streams.stderr.stat}, host: hostDescription{job: j, number: d.Number}}
+	host := newHostDescription(j, d.Number)
+	p := &inheritedPipe{stream: stream{stat: j.streams.stderr.stat, hostFlags: host.hostFlags}, host: host}
 	p.stat.Mode, p.stat.Dev, p.stat.Ino = abi.S_IFIFO|0o600, fs.HostDevice(d.Pipe.Device), d.Pipe.Inode
 	p.readable, j.inherited.pipes = d.Flags&abi.O_ACCMODE != abi.O_WRONLY, append(j.inherited.pipes, p)
 	p.note(n, d.Pipe.Events)

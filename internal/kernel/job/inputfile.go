@@ -72,7 +72,7 @@ func openInputFile(n *node.Node, j *job, in *input) (*inputFile, caps.Ticket) {
 	}
 	var opened caps.File = &followedInput{f}
 	if j.start.SharesInput() {
-		opened = &sharedInput{f, hostDescription{job: j, number: 0}}
+		opened = &sharedInput{f, newHostDescription(j, 0)}
 	}
 	ticket := caps.NewRoot(n, opened, abi.O_RDONLY, cmp.Or(file.Path, in.path()))
 	d, _ := caps.Find(n, ticket.Cap)
@@ -94,27 +94,32 @@ type measuring struct {
 }
 
 // Size implements caps.Sized. The host may change the file, and programs such as `wc -c` and tail believe what they are told.
-// So the client is asked, if there is one.
+// So the client is asked.
 func (f *inputFile) Size(t *node.Task, c *caps.Call) (int64, error) {
-	if !f.canMeasure() {
-		return f.knownSize()
+	if err := f.measure(t, c); err != nil || f.canMeasure() {
+		return f.source.Size, err
 	}
-	err := f.measure(t, c)
-	return f.source.Size, err
+	return f.knownSize()
 }
 
 func (f *inputFile) canMeasure() bool {
 	return f.in.client != 0 && !f.in.final && !f.in.other && !f.in.foreign
 }
 
-// measure returns nil once the client has answered a question that was asked after the call began.
+// measure returns nil once the client has answered a question that was asked after the call began, or once the stream is no longer
+// the file. With no client it waits for one, since nobody else can see the file.
 func (f *inputFile) measure(t *node.Task, c *caps.Call) error {
+	if f.awaitClient() {
+		return f.awaitBytes(t)
+	} else if !f.canMeasure() {
+		return nil
+	}
 	if _, begun := c.State.(*measuring); !begun {
 		c.State = new(measuring)
 	}
 	m := c.State.(*measuring)
 	if !m.ordered {
-		if err := m.order.forInput(t, f); err != nil {
+		if err := m.order.forQuestion(t, f, f.alias.used); err != nil {
 			return err
 		}
 		m.earlierQuestions, m.ordered = f.questions, true
@@ -141,7 +146,8 @@ func (f *inputFile) measured(m message.Measured) {
 		f.source.Size, f.hasPiece = max(0, m.Size), false
 	}
 	if m.Known {
-		f.in.stat.Mtime, f.ctime = m.Mtime, m.Ctime
+		f.in.adopt(m.Attributes)
+		f.ctime = m.Ctime
 	}
 	if m.More {
 		f.in.reopen()
@@ -184,7 +190,7 @@ func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		return f.reread(t, c, size)
 	}
 	inStream := c.Offset >= f.head()-int64(f.behind.Len()) && c.Offset <= f.tail()
-	if f.canMeasure() && (inStream && f.in.ended && end > f.tail() || !inStream && end > f.source.Size) {
+	if inStream && f.in.ended && end > f.tail() || !inStream && end > f.source.Size {
 		if err := f.measure(t, c); err != nil { // the file may have grown
 			return nil, err
 		}
@@ -360,11 +366,11 @@ func (f *inputFile) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 		c.State = &mappingInput{call: caps.Call{Shared: c.Shared}}
 	}
 	m := c.State.(*mappingInput)
-	if !m.begun && f.canMeasure() {
+	if !m.begun {
 		if err := f.measure(t, &m.measure); err != nil {
 			return vm.Source{}, err
 		}
-		if now := [2]int64{f.source.Size, f.ctime}; now != f.copiedFrom {
+		if now := [2]int64{f.source.Size, f.ctime}; f.canMeasure() && now != f.copiedFrom {
 			f.copied, f.copiedFrom, f.hasPiece = 0, now, false
 			if f.copy != nil {
 				m.to, m.cut = f.copy.Cap, &fs.EditOpen{Edit: fs.Resize{Size: f.source.Size}}

@@ -197,8 +197,6 @@ func (f *followedInput) finishSeek(t *node.Task, call *offsetCall, offset int64,
 		return 0, m.Errno
 	case m != nil:
 		return m.Offset, nil
-	case whence >= abi.SEEK_END && f.awaitClient(): // only a client knows the size
-		return 0, f.awaitBytes(t)
 	case whence >= abi.SEEK_END:
 		if size, err = f.Size(t, &call.local); err != nil {
 			return 0, err

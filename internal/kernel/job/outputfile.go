@@ -19,8 +19,8 @@ func init() { codec.Register((*outputFile)(nil), (*inspecting)(nil)) }
 //
 // Writes, seeks and truncations go into the transcript, so they wait for no client. The job's first description stands for
 // the host's, whose offset other commands share: its writes are plain ones, and land wherever that offset then is. A call that
-// shows the offset or the size asks the client, since those commands may have written too. If no client answers, the
-// job goes on with the figures that follow from its own calls.
+// shows the offset or the size asks the client, since those commands may have written too. With no client the output
+// is in no file of the host's, and has the figures that follow from the job's own calls.
 type outputFile struct {
 	job   *job
 	out   *output
@@ -47,7 +47,6 @@ type outputFile struct {
 
 // An inspection is one message.InspectOutput.
 type inspection struct {
-	askedAt int64
 	// before and edits are the outputFile's at the time.
 	before message.OutputFile
 	edits  int
@@ -118,7 +117,7 @@ func (f *outputFile) send(n *node.Node, m message.InspectOutput) (asked bool) {
 	if f.question != nil || !f.hasClient() || tr.behind(f.out.which) || f.twin != nil && tr.behind(f.twin.out.which) {
 		return false
 	}
-	f.question = &inspection{askedAt: n.Now(), before: f.state, edits: f.edits, end: tr.logs[f.out.which].end}
+	f.question = &inspection{before: f.state, edits: f.edits, end: tr.logs[f.out.which].end}
 	m.Stream = f.out.which
 	n.TellClient(tr.reader.client, m)
 	return true
@@ -130,8 +129,7 @@ func (f *outputFile) wait(t *node.Task) error {
 	return f.answers.Wait(t)
 }
 
-// refresh brings the state up to what other commands have done to the file. Nearly every program looks at its stdout, so
-// a client that is stopped or out of touch is waited for only once, and for a bounded time.
+// refresh brings the state up to what other commands have done to the file.
 func (f *outputFile) refresh(t *node.Task, c *caps.Call) error {
 	call := inspectingOf(f, c)
 	if !f.hasClient() || call.own != nil && call.own.answer != nil {
@@ -145,24 +143,10 @@ func (f *outputFile) refresh(t *node.Task, c *caps.Call) error {
 	if f.question != nil && f.question != call.earlier {
 		call.own = f.question
 	}
-	if f.isOverdue(t, &call.grace) {
-		return nil
+	if call.grace.isSpent(t) {
+		return abi.ERESTARTNOINTR
 	}
 	return f.wait(t)
-}
-
-// isOverdue reports whether the client has had its time to answer. If not, the task is woken when it has.
-func (f *outputFile) isOverdue(t *node.Task, g *grace) bool {
-	g.begin(t)
-	deadline := g.endsAt
-	if f.question != nil {
-		deadline = f.question.askedAt + clientGrace
-	}
-	if t.Node.Now() >= deadline {
-		return true
-	}
-	_ = t.WakeAt(deadline)
-	return false
 }
 
 // answered drops an answer that was not asked for.
@@ -184,10 +168,12 @@ func (f *outputFile) answered(m message.OutputState) {
 	} else if f.state != q.before {
 		offset = size + f.state.Size - q.before.Size
 	}
+	own := f.out.stat
+	if m.Attributes != nil {
+		f.out.adopt(*m.Attributes)
+	}
 	if f.state != q.before {
-		size = max(size, offset)
-	} else {
-		f.out.stat.Mtime = m.Mtime
+		size, f.out.stat.Mtime, f.out.stat.Ctime = max(size, offset), own.Mtime, own.Ctime
 	}
 	f.state.Offset, f.state.Size = offset, size
 	f.tellTwin()

@@ -1,44 +1,40 @@
 package job
 
 import (
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 )
 
-// Invariant: a job gives up a lock of the host's only after its client has written what it had printed, since the next holder may
+// Invariant: a job gives up a lock of the host's, or changes a name there, only after its client has written what it had printed, since the next holder may
 // write to the same file or pipe. It waits for no client that it does not have.
 
 func init() {
 	codec.Register((*awaitingOutput)(nil))
-	fs.AwaitOutput = func(job node.Name, brief bool) node.Request { return &awaitingOutput{Job: job, Brief: brief} }
+	fs.AwaitOutput = func(job node.Name, restarts bool) node.Request { return &awaitingOutput{Job: job, Restarts: restarts} }
 }
 
 type awaitingOutput struct {
-	Job   node.Name
-	Brief bool
-	wait  outputWait
+	Job      node.Name
+	Restarts bool
+	wait     outputWait
+	grace    grace
 }
 
 func (a *awaitingOutput) Serve(t *node.Task) (any, error) {
-	j := part.Of(t.Node).named[a.Job]
-	if j == nil || a.wait.step(t, j) == nil {
+	if j := part.Of(t.Node).named[a.Job]; j == nil || a.wait.step(t, j) == nil {
 		return nil, nil
-	} else if !a.Brief {
-		return nil, node.ErrWait
+	} else if a.Restarts && a.grace.isSpent(t) {
+		return nil, abi.ERESTARTNOINTR
 	}
-	// It goes by the question, so that a client which is stopped is waited for once, and not by each call.
-	if end := min(a.wait.begunAt, j.streams.transcript.reader.delivery.askedAt) + clientGrace; t.Node.Now() < end {
-		return nil, t.WakeAt(end)
-	}
-	return nil, nil
+	return nil, node.ErrWait
 }
 
 // delivery is what a reader has been asked of its output, one message.AwaitOutput at a time, and has answered.
 type delivery struct {
 	asked, written [message.Streams]int64
-	askedAt        int64
 }
 
 // An outputWait is for all that the job had printed when it began.
@@ -61,7 +57,7 @@ func (w *outputWait) step(t *node.Task, j *job) error {
 		return nil
 	}
 	if d := &r.delivery; d.asked == d.written {
-		d.asked, d.askedAt = tr.ends(), n.Now()
+		d.asked = tr.ends()
 		n.TellClient(r.client, message.AwaitOutput{Ends: d.asked})
 	}
 	if hurried {

@@ -23,6 +23,7 @@ const streamDevice = 0xf
 // is the client, when there is one.
 type stream struct {
 	caps.Inert
+	hostFlags
 	stat     abi.Stat
 	activity ipc.Activity
 	locks    fs.StreamLocks
@@ -40,6 +41,12 @@ func (s *stream) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.stat,
 
 // Inode implements fs.Unnamed.
 func (s *stream) Inode() *abi.Stat { return &s.stat }
+
+// adopt takes in what the client has seen of the stream's file.
+func (s *stream) adopt(a message.Attributes) {
+	s.stat.Mode, s.stat.Nlink = s.stat.Mode&^0o777|a.Permissions&0o777, a.Links
+	s.stat.Atime, s.stat.Mtime, s.stat.Ctime = a.Atime, a.Mtime, a.Ctime
+}
 
 func (s *stream) end() {
 	s.ended = true

@@ -39,11 +39,18 @@ func newStreams(n *node.Node, lasting bool, owner cred.Owner) *streams {
 	}
 }
 
+func (s *streams) all() [3]*stream {
+	return [3]*stream{&s.stdin.stream, &s.stdout.stream, &s.stderr.stream}
+}
+
 // join starts the streams flowing to and from a client, for which the transcript has been opened.
 func (s *streams) join(n *node.Node, client machine.Peer) {
 	s.stdin.client, s.wantClient = client, false
 	s.stdin.report(n, mostMarks)
 	s.stdin.tellOffset(n)
+	for _, each := range s.all() {
+		each.tellFlags(n)
+	}
 	s.stdin.activity.Changed() // so that those who wait ask it for input
 	s.transcript.send(n)
 	s.wakeWriters()
@@ -103,6 +110,9 @@ func (s *streams) wakeWriters() {
 // open returns descriptors 0, 1 and 2, and the terminal if there is one.
 func (s *streams) open(n *node.Node, j *job) (tickets [3]caps.Ticket, tty node.Name, err error) {
 	start := &j.start
+	for number, each := range s.all() {
+		each.hostFlags = hostFlags{job: j, descriptor: number}
+	}
 	if start.Terminal == nil {
 		return s.openApart(n, j), tty, nil
 	}
@@ -224,7 +234,8 @@ func (s *streams) stalled(n *node.Node) bool {
 		return out.isOpen() && !out.ended && (asking || s.transcript.room(n, out.which) < s.leastRoom())
 	}
 	reading := s.stdin.ahead.claim != nil || s.stdin.offset.call != nil || s.file != nil && (s.file.questioning || s.file.question != nil)
-	return s.wantClient || full(s.stdout) || full(s.stderr) || reading
+	r := s.transcript.reader
+	return s.wantClient || full(s.stdout) || full(s.stderr) || reading || r != nil && r.delivery.asked != r.delivery.written
 }
 
 // lastRead returns nil once the screen, if there is one, has shown all that has been written.

@@ -98,10 +98,12 @@ type LockOwner struct {
 
 // OutputState answers InspectOutput. It is not Known if the client has no such file, or cannot read it.
 type OutputState struct {
-	Stream              Stream
-	Known               bool
-	Offset, Size, Mtime int64
-	Bytes               []byte
+	Stream       Stream
+	Known        bool
+	Offset, Size int64
+	// Attributes are nil for a file that has more in it than the job's had, and so does not follow the job's changes of those.
+	Attributes *Attributes
+	Bytes      []byte
 	// Syncs says that the output is a file, which a Sync saves. Failure is that of the first write or other Edit that has failed.
 	Syncs   bool
 	Failure abi.Errno

@@ -1,9 +1,12 @@
 package message
 
-import "rookery/internal/codec"
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+)
 
 func init() {
-	codec.Register(Data{}, End{}, Credit{}, Fetch{}, Piece{}, Measure{}, Measured{}, AwaitOutput{}, OutputWritten{})
+	codec.Register(Data{}, End{}, Credit{}, Fetch{}, Piece{}, Measure{}, Measured{}, AwaitOutput{}, OutputWritten{}, StatusFlags{})
 }
 
 // Stream names a flow of bytes.
@@ -56,6 +59,15 @@ type AwaitOutput struct{ Ends [Streams]int64 }
 
 // OutputWritten answers AwaitOutput.
 type OutputWritten struct{}
+
+// StatusFlags tells of the flags of one of the descriptors that the job began with: those that it had at First, and has Now. It is safe to repeat.
+type StatusFlags struct {
+	Descriptor int
+	First, Now uint32
+}
+
+// SharedFlags are the status flags that reach the host. The others would change what the client's own calls do.
+const SharedFlags = abi.O_APPEND | abi.O_NONBLOCK
 
 // A Source describes a client's stdin.
 type Source struct {
@@ -129,14 +141,20 @@ type Piece struct {
 // PieceSize is enough for any one read.
 const PieceSize = 256 << 10
 
+// Attributes are what fstat tells of a stream's file on the host, besides its size and name.
+type Attributes struct {
+	Permissions, Links  uint32
+	Atime, Mtime, Ctime int64
+}
+
 // Measure asks how long that file is now.
 type Measure struct{}
 
 // Measured answers Measure.
 type Measured struct {
-	Ctime       int64
-	Known       bool
-	Size, Mtime int64
+	Known bool
+	Size  int64
+	Attributes
 	// More takes back the End of Stdin, since the file has grown.
 	More bool
 }
