@@ -123,6 +123,7 @@ func (c *connection) dial(server string) {
 // relay sends the connection's first packet, and returns once the socket is closed.
 func (c *connection) relay(socket *net.TCPConn, first netmsg.Packet) {
 	defer socket.Close()
+	keepUrgentInline(socket)
 	c.update(func() { c.socket = socket })
 	context.AfterFunc(c.ctx, func() {
 		socket.Close()
@@ -157,7 +158,7 @@ func (c *connection) read() {
 		}
 		return size > 0
 	}) {
-		count, err := c.socket.Read(buffer[:size])
+		count, urgent, err := readRun(c.socket, buffer[:size])
 		c.update(func() {
 			if c.credit -= count; err == io.EOF && c.lostReset {
 				err = syscall.ECONNRESET
@@ -173,7 +174,7 @@ func (c *connection) read() {
 			c.abort()
 			return
 		}
-		c.send(netmsg.Packet{Kind: netmsg.Data, Bytes: buffer[:count]})
+		c.send(netmsg.Packet{Kind: netmsg.Data, Bytes: buffer[:count], Urgent: urgent})
 		if count == len(buffer) && count < netmsg.MostBytes {
 			buffer = make([]byte, 2*count)
 		}
@@ -191,7 +192,7 @@ func (c *connection) write() error {
 		for _, p := range packets {
 			switch p.Kind {
 			case netmsg.Data:
-				if err := c.writeAll(p.Bytes); err != nil {
+				if err := c.writeAll(p.Bytes, p.Urgent); err != nil {
 					return err
 				}
 			case netmsg.End:
@@ -211,7 +212,11 @@ func (c *connection) write() error {
 }
 
 // writeAll makes each system call under the lock, so that lostReset is set before the reader can ask.
-func (c *connection) writeAll(data []byte) (failure error) {
+func (c *connection) writeAll(data []byte, urgent bool) (failure error) {
+	flags := syscall.MSG_NOSIGNAL
+	if urgent {
+		flags |= syscall.MSG_OOB
+	}
 	raw, err := c.socket.SyscallConn()
 	if err != nil {
 		return err
@@ -221,7 +226,7 @@ func (c *connection) writeAll(data []byte) (failure error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for len(data) > 0 && failure == nil {
-			switch count, err := syscall.SendmsgN(int(fd), data, nil, nil, syscall.MSG_NOSIGNAL); err {
+			switch count, err := syscall.SendmsgN(int(fd), data, nil, nil, flags); err {
 			case nil:
 				data = data[count:]
 			case syscall.EAGAIN:

@@ -117,12 +117,13 @@ func (u *uplink) awaitAnswer(t *node.Task) {
 func (u *uplink) pump(n *node.Node) {
 	out := &u.far.inbox
 	for out.data.Len() > 0 && u.credit > 0 {
-		data := out.data.Bytes()[:min(out.data.Len(), u.credit, netmsg.MostBytes)]
+		size, urgent := out.nextRun(min(out.data.Len(), u.credit, netmsg.MostBytes))
+		data := out.data.Bytes()[:size]
 		u.credit -= len(data)
 		out.consume(n, len(data))
 		u.far.MadeRoom(n)
 		n.Charge(len(data))
-		u.send(n, netmsg.Packet{Kind: netmsg.Data, Bytes: data})
+		u.send(n, netmsg.Packet{Kind: netmsg.Data, Bytes: data, Urgent: urgent})
 	}
 	drained := out.data.Len() == 0
 	switch {
@@ -203,7 +204,11 @@ func (u *uplink) receive(n *node.Node, p netmsg.Packet) {
 	case p.Kind == netmsg.Data:
 		u.received += len(p.Bytes)
 		u.promise(n, -min(u.promised, len(p.Bytes)))
-		s.enqueue(n, message{}, p.Bytes)
+		if p.Urgent && len(p.Bytes) == 1 {
+			s.putUrgent(n, message{}, p.Bytes)
+		} else {
+			s.enqueue(n, message{}, p.Bytes)
+		}
 	case p.Kind == netmsg.End:
 		u.promise(n, -u.promised)
 		u.far.sentEnd, s.gotEnd = true, true

@@ -83,6 +83,28 @@ func (in *inbox) atMark() bool {
 	return false
 }
 
+// nextRun returns how many of the next bytes, up to most, are ordinary. If the first is urgent, it returns that one.
+func (in *inbox) nextRun(most int) (size int, isUrgent bool) {
+	if !in.urgent {
+		return most, false
+	}
+	if before := in.beforeMark(); before > 0 {
+		return min(most, before), false
+	}
+	return 1, true
+}
+
+// beforeMark counts the bytes before the urgent one.
+func (in *inbox) beforeMark() (count int) {
+	for _, m := range in.messages {
+		if m.urgency == urgent {
+			break
+		}
+		count += m.length
+	}
+	return count
+}
+
 // unreadOfStream is FIONREAD, which for TCP stops at the mark.
 func (s *socket) unreadOfStream() (count int) {
 	for _, m := range s.inbox.messages {
@@ -105,10 +127,7 @@ func (op *Receive) takeUrgent(s *socket) (Received, error) {
 	case !in.urgent || s.options.on(urgentInline):
 		return Received{}, abi.EINVAL
 	}
-	mark, offset := slices.IndexFunc(in.messages, func(m message) bool { return m.urgency == urgent }), 0
-	for _, m := range in.messages[:mark] {
-		offset += m.length
-	}
+	mark, offset := slices.IndexFunc(in.messages, func(m message) bool { return m.urgency == urgent }), in.beforeMark()
 	if op.Flags&abi.MSG_PEEK == 0 {
 		in.messages[mark].urgency, in.urgent = spent, false
 	}

@@ -104,6 +104,8 @@ type Packet struct {
 	// Rule, of an Open, is an index of Allowed or of Published.
 	Rule  int
 	Bytes []byte
+	// Urgent says that they are one byte, which is out of band.
+	Urgent bool
 	// Errno, of a Reset that answers an Open, is why that failed.
 	Errno abi.Errno
 }
