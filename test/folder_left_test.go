@@ -1,9 +1,6 @@
 package test
 
 import (
-	"os"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -41,22 +38,8 @@ func TestAJobReachesTheEndOfAGrowingLog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := folderWith(t, "seq 300000 >log")
-			log := must(os.OpenFile(dir+"/log", os.O_WRONLY|os.O_APPEND, 0))(t)
-			defer log.Close()
-			flags := []string{"--dir", dir}
-			if name == "by tiny reads" { // on more, each takes a round trip: test/open/bv5-each-read-of-a-growing-log-takes-messages
-				flags = append(flags, "--kernels", "1")
-			}
-			sh := temporaryMachine(t).shell(t, flags...)
-			var writer sync.WaitGroup
-			var stop atomic.Bool
-			defer writer.Wait()
-			defer stop.Store(true)
-			writer.Go(func() {
-				for ; !stop.Load(); time.Sleep(2 * time.Millisecond) {
-					_, _ = log.WriteString("x") // a failure would only make the test easier
-				}
-			})
+			sh := temporaryMachine(t).shell(t, "--dir", dir)
+			keepGrowing(t, dir+"/log")
 			expect(t, "its last old line", sh.do(script+" | sed -n 300000p"), "300000\n")
 			sh.exits(0)
 		})

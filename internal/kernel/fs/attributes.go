@@ -40,13 +40,20 @@ const (
 
 // metBy reports whether a call can go by attributes that it has found without asking.
 func (w want) metBy(a *Attributes) bool {
-	return !(w == wantTimes && a.Storing || w == wantProgram && a.Written || w.needsBytes() && a.Unfetched || w != wantName && a.pagesLag())
+	return !(w == wantTimes && a.Storing || w == wantProgram && a.Written || w.needsBytes() && a.Unfetched || w != wantName && a.pagesLag() ||
+		w != wantAsForRead && a.Restless)
 }
 
 func (w want) needsBytes() bool { return w == wantFetched || w == wantContent || w == wantProgram }
 
 // peekAttributes returns a file's attributes if that takes no message.
 func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
+	a, ok := s.peekAsForRead(n, f)
+	return a, ok && !a.Restless
+}
+
+// peekAsForRead is peekAttributes for a call that does not wait for a host that never rests.
+func (s *state) peekAsForRead(n *node.Node, f Node) (Attributes, bool) {
 	switch {
 	case f.Volume.Kind == Image:
 		return s.imageAttributes(n, f.Ref), true
@@ -57,7 +64,9 @@ func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
 		return a, true
 	case f.Inode.Home == n.ID:
 		if in := s.inodes.Look(f.Inode); in != nil {
-			return in.Attributes, (in.directory == nil || len(in.directory.changing) == 0) && !in.isRestless()
+			a := in.Attributes
+			a.Restless = in.isRestless()
+			return a, in.directory == nil || len(in.directory.changing) == 0
 		}
 		if f.inBase() && s.job(n, f.Volume) != nil {
 			return treeAttributes(s.tree(n, f.Volume), f.Ref), true
@@ -92,7 +101,7 @@ func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes
 	}
 	// The home has no grant that a writer would recall, so an exec there takes its turn.
 	if !ask.Begun() && !(w == wantProgram && f.Volume.writable() && s.inodes.Look(f.Inode) != nil) {
-		if a, ok := s.peekAttributes(t.Node, f); ok && w.metBy(&a) {
+		if a, ok := s.peekAsForRead(t.Node, f); ok && w.metBy(&a) {
 			a.setOwner(f.Volume.shown(a.owner()))
 			return a, nil
 		}
@@ -173,8 +182,9 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		}
 		r.fetch = node.Ask{}
 	}
-	if in := s.inodes.Look(r.File.Inode); r.check.Begun() || !r.begun && in != nil && in.isRestless() {
-		if err := r.check.Do(t, r.File.Volume.Anchor, &checkRestless{File: r.File, ForRead: r.Size > 0 || r.Want == wantAsForRead}); err != nil {
+	forRead := r.Size > 0 || r.Want == wantAsForRead
+	if in := s.inodes.Look(r.File.Inode); r.check.Begun() || !r.begun && !forRead && in != nil && in.isRestless() {
+		if err := r.check.Do(t, r.File.Volume.Anchor, &checkRestless{File: r.File}); err != nil {
 			return nil, err
 		}
 	}
@@ -235,7 +245,7 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 // grant answers with the attributes, and lists the asker as their holder unless they will not last.
 func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	g := &grantAttributes{Attributes: in.Attributes}
-	g.Attributes.Written, g.Attributes.Streamed = in.mayBeWritten(t.Node, r.Inode), in.streams()
+	g.Attributes.Written, g.Attributes.Streamed, g.Attributes.Restless = in.mayBeWritten(t.Node, r.Inode), in.streams(), in.isRestless()
 	if in.pagesLag() {
 		g.Attributes.Size = min(in.Size, in.object.Size())
 	}
@@ -258,7 +268,7 @@ func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 // mayGrant reports whether the asker can keep the attributes that it is told.
 func (in *inode) mayGrant(t *node.Task) bool {
 	d := in.directory
-	return t.From != t.Node.ID && !in.isRestless() && (d == nil || len(d.changing) == 0 && t.Node.Date()-d.stamped >= calmDirectory)
+	return t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Date()-d.stamped >= calmDirectory)
 }
 
 // volunteerAttributes grants a file's attributes unasked, if it can be done in this step.

@@ -15,6 +15,7 @@ import (
 // notified of. So it is with the attributes of a file that is open. Hence those show the host's changes in order.
 //
 // A read does not wait so. Each would find a new version and fetch all of it, and the reader of a growing log would never reach its end.
+// So such a file is granted for reads alone.
 
 func init() { codec.Register(markRestless{}, (*checkRestless)(nil), hasCalmed{}) }
 
@@ -72,21 +73,17 @@ func (markRestless) apply(_ *node.Task, in *inode) (any, error) {
 
 func (in *inode) isRestless() bool { return in.live != nil && in.live.restless }
 
-// checkRestless is what the home of a file with that mark asks of the gateway, for each call.
+// checkRestless is what the home of a file with that mark asks of the gateway, for each call but a read.
 type checkRestless struct {
 	File Ref
-	// ForRead asks only whether it has calmed.
-	ForRead bool
 
 	check checkFolder
 }
 
 func (r *checkRestless) Serve(t *node.Task) (any, error) {
-	if !r.ForRead {
-		r.check.Folder = r.File.Volume.Number
-		if _, err := r.check.Serve(t); err == node.ErrWait {
-			return nil, err
-		}
+	r.check.Folder = r.File.Volume.Number
+	if _, err := r.check.Serve(t); err == node.ErrWait {
+		return nil, err
 	}
 	g := gatewayPart.Of(t.Node)
 	if file := g.files.Look(r.File.Inode); file != nil && slices.ContainsFunc(g.folders, func(f *folder) bool { return f.restless[file.seen.ID] }) {

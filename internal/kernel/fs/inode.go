@@ -35,6 +35,8 @@ type Attributes struct {
 	WasProgram, Written bool
 	// Streamed, in a grant, says that it is read by stretches (stretch.go).
 	Streamed bool
+	// Restless, in a grant, says that it serves only reads (folder_restless.go).
+	Restless bool
 	// Extended says that it has extended attributes (xattr.go).
 	Extended bool
 	// Unfetched says that its bytes are only on the host, whatever Object has. Denied, Foreign and ReadOnly are as in a foldermsg.Stat.

@@ -58,7 +58,7 @@ func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
 		return nil, false
 	}
 	in := part.Of(n).inodes.Look(f.opened.Inode)
-	if in == nil || !in.hasObject() || in.Unfetched || in.isRestless() || offset >= in.Size {
+	if in == nil || !in.hasObject() || in.Unfetched || offset >= in.Size {
 		return nil, false
 	}
 	return in.object.Peek(offset, int(min(int64(size), in.Size-offset)))
@@ -86,7 +86,7 @@ func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, e
 		if content, ok := s.contents[file.Inode]; ok && file.Volume.writable() {
 			return window(content, c.Offset, size), nil
 		}
-		a, ok := s.peekAttributes(t.Node, file)
+		a, ok := s.peekAsForRead(t.Node, file)
 		if st := s.streamFor(t.Node, file.Inode, &a, c.Offset, size); st != nil {
 			data, missing, err := s.readStream(t, st, file.Ref, a.Size, size)
 			if missing == 0 {
