@@ -24,6 +24,6 @@ func TestTheEmulatorAwaitsASleeperWhereAPipesReaderWould(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)
 	const start = `$Q $P/static system '(sleep %s; echo late) & echo first'`
-	expect(t, "through a pipe", emulate(t, chip, "rookery-riscv64", strings.Replace(start, "%s", "12", 1)+" | cat"), "first\nlate\n")
-	expect(t, "in a file", emulate(t, chip, "rookery-riscv64", strings.Replace(start, "%s", "100000", 1)+" >out 2>said; echo $?; cat out; grep -c killed said"), "0\nfirst\n1\n")
+	expect(t, "through a pipe", emulate(t, chip, "rookery-riscv64", strings.Replace(start, "%s", "12", 1)+" | cat"), "first\n0\nlate\n")
+	expect(t, "in a file", emulate(t, chip, "rookery-riscv64", strings.Replace(start, "%s", "100000", 1)+" >out 2>said; echo $?; cat out; grep -c killed said"), "0\nfirst\n0\n1\n")
 }

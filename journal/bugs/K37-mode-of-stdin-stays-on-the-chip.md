@@ -12,6 +12,19 @@
 
 **Cost.** The call waits for a client.
 
-**Left.** Status flags act on the job's calls, and other programs that share the description do not see them: see [test/open](../../test/open/K37-status-flags-stay-the-jobs-own).
-To pass them on was not built. `O_APPEND` would have to take its turn in the transcript, be repeated for each `attach`, and be undone around the client's own writes by position. `O_NONBLOCK` needs a new question for each kind of stream.
-The job's own writes and reads already follow the flags, so that risk was not taken for what other programs see.
+## Status flags
+**How it showed.** `O_APPEND` that a job set on its stdout did not reach the shell that shared it. It repeated for `O_NONBLOCK`, and for stdin and inherited descriptors.
+
+**Fix.** The anchor tells the client that started the job of each change of those two, and again after a lost link. The client makes each write as the job's flag was at its time, whatever the host's is now, so the news needs no place in the transcript.
+An edit there lost: archives would have needed a new record, and stdin another way. `O_ASYNC`, `O_DIRECT` and `O_NOATIME` stay the job's own, since they would change the client's own calls.
+
+**Test.** `TestStatusFlagsReachTheHost`.
+
+**Left.** The job does not see a flag that another program sets while it runs, nor an `O_NONBLOCK` from before.
+
+## Urgent data
+**How it showed.** Through `--allow-net`, a guest's urgent byte reached the server as an ordinary one. The other way was worse than the manual said: the gateway's read passed over the server's, so it was lost.
+
+**Fix.** It crosses as a packet of its own. The gateway reads with `SO_OOBINLINE`, and asks `SIOCATMARK` once a byte has come.
+
+**Test.** `TestUrgentDataCrossesTheGateway`. **Cost.** Two more system calls for each read of the gateway's.

@@ -14,7 +14,7 @@ The earlier guess, that each description would have to carry its job's streams f
 **Cost.** A message to the anchor for each release, and a round trip to the client if the job has printed since the last. A stopped client or a stuck reader holds the release up, but only for a second once the user has asked for the job's end.
 
 **Second fix.** A name can be a lock or a sign too. That was thought to need a stopped client, but on a busy host `echo $i; mkdir d` showed the directory before the line in 43 rounds of 100.
-Now each call that changes a folder by a path waits for the output too, and none of 100 does. The tests are `TestAChangeOfANameComesAfterTheOutput` and `TestAJobChangesItsFolderUnderAStoppedClient`.
+Now each call that changes a folder by a path waits for the output too, and none of 100 does. The test is `TestAChangeOfANameComesAfterTheOutput`.
 
 It costs a message to the anchor for each such call, which so waits while that is blocked, and a round trip to the client if the job has printed since the last. [The fear for builds](../one-file-two-roads.md) could not be told from the noise of a host with a load of 320. Seconds, in two runs on three kernels:
 
@@ -24,5 +24,7 @@ It costs a message to the anchor for each such call, which so waits while that i
 | the same, and printing each name | 7.6, 11.6 | 12.0, 10.9 |
 | `make -j3` of 24 small files | 5.3, 3.7 | 4.6, 2.5 |
 
-**Left.** That wait ends once the client is five seconds behind, since a job is promised to go on under a stopped client. test/open/af13-change-overtakes-output shows it.
-Output is not ordered before a write to a file that is open already, nor before anything in the chip's own files, as in `/tmp`. What a job's terminal has yet to pass on does not count as printed.
+**Third fix.** That wait ended once the client was five seconds behind. It no longer does: see [asking the host](../asking-the-host.md), and `TestAChangeOfANameWaitsForTheOutputOfAStoppedClient`.
+
+**Still open.** Output is not ordered before a write to a file that is open already: test/open/af13-change-overtakes-output. That entry says what it would cost.
+Nor is it before anything in the chip's own files, as in `/tmp`, or while the job has no client. What a job's terminal has yet to pass on does not count as printed.

@@ -9,8 +9,11 @@
 By reading, an old note could also mislead. If three clients in turn had the `$TMPDIR`s A, B and A, the third believed the first, and so took the first place that fitted in input that repeats.
 Another user's file was not believed, and another job's had another name.
 
-**Still open.** See [test/open](../../test/open/bb2-note-of-a-pipe-stays).
+**Fix.** The note is in the state folder, which under `--connect` is one in the store, and has its job's id in its name. Whoever collects or discards the job removes it.
+If that is done from another machine, the next whole listing of the jobs does. No client depends on `$TMPDIR` any more.
+
+**Test.** `TestTheNoteOfAPipeEndsWithItsJob`.
 
 **Tried.** The note was kept as the range of an open-file lock on the pipe, which ends with the description. Each client had its own range, and only the last one's was believed. That left no file, but [blocked writers](bh1-note-in-a-pipe-blocks-its-writer.md), and was undone.
 
-**Not built.** To remove the file at each exit misses SIGKILL. A sweep by later clients cannot tell that a pipe has gone. The state folder is closed to other users, and `--connect` has none.
+**Not built.** To remove the file at each exit misses SIGKILL. A sweep by later clients cannot tell that a pipe has gone.

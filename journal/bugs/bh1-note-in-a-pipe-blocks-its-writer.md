@@ -8,4 +8,4 @@
 
 **Fix.** That fix is undone. The note must outlive a killed client, so no earlier release of the lock is sure.
 
-**Test.** None of its own, since the code is gone. **Cost.** bb2 is open again.
+**Test.** None of its own, since the code is gone. **Cost.** bb2 was open again.

@@ -6,6 +6,8 @@
 
 **Cause** A stream's stat gets only mode, device, inode and mtime from the client, and the mode only at the start.
 
-**Open** Not tried. `Measured` and `OutputState` could carry mode, links and ctime, which changes the clients' protocol.
+**Fix** Each answer of the client's has mode, links and all three times. Once the job has used the stream's name, the host is first shown the job's changes.
 
-**Test** `test/open/br2-fstat-of-a-stream-differs-from-its-name`.
+**Test** `TestAStreamHasTheAttributesOfItsName`.
+
+**Cost** One more round trip in each `fstat` of such a stream.

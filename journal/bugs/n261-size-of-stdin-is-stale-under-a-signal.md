@@ -14,7 +14,8 @@
 
 **Second fix.** After the five seconds the call now lets the signal in and begins again, so a stopped client no longer causes an old size (`TestASignalDoesNotMakeTheSizeOfStdinStale`).
 
-**Still open.** [test/open/n261](../../test/open/n261-absent-client-leaves-an-old-size) shows the old size with no client. Only a client can see the file.
+**Third fix.** With no client `fstat`, `mmap` and a read at the end now wait for one, as `SEEK_END` did (`TestALookAtTheEndOfStdinWaitsForAClient`). So a detached Python whose stdin is a file is `blocked` until `attach`. That was once thought worse than an old size:
+
 To wait for one was built. `stat -` then stayed `blocked`, while detached runs of make with gcc, perl, git and tar finished. But Python calls `fstat` on stdin as it starts, as `strace` showed on the host,
 so any build that uses it would stop when detached from a `while read` loop. So only `SEEK_END` now waits (`TestASeekToTheEndOfStdinWaitsForAClient`), and the rest was undone. [No design avoids both](../standard-streams.md#what-no-design-avoids).
 A status of 125 from `attach` was weighed, and not built. An `attach` that lacks the file cannot tell whether the size was old, so every detached Python would fail.

@@ -1,4 +1,4 @@
-# A job's children lost their output after a minute of work
+# de2: a job's children lost their output after a minute of work
 
 **How it showed.** `sh -c 'work & echo first'` ended with 125 once `work` had run for a minute, or slept for ten seconds, and dropped what that printed later. The manual gave it as a limit, since [a2](a2-a-pause-cuts-the-output-short.md).
 

@@ -1,4 +1,4 @@
-# The job of a killed command went on changing the host's files
+# de1: the job of a killed command went on changing the host's files
 
 **How it showed.** On a chip that stays up, a test that its harness had killed appended to a file for two seconds more. So did a job of `exec --rm`. With no such chip it did not, since the command serves the folder itself.
 
