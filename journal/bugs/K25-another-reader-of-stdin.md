@@ -14,3 +14,4 @@
 
 **Still open.** A job that reads faster than that goes ahead of the host again. Another reader that first comes in such a moment gets the same bytes, and the status is 125: see [test/open](../../test/open/K25-two-readers-get-the-same-bytes).
 Two programs that both read a large file to its end used to get separate parts of it even then.
+It repeats, and to wait in every read [was timed, and lost](../asking-the-host.md#what-it-does-not-end).
