@@ -162,7 +162,10 @@ func TestJobsAreEnded(t *testing.T) {
 		s.ends(status)
 	}
 
-	begin(t, on(t, chip, "exec", "sh", "-c", "while sleep 0.1; do echo x; echo x >>/tmp/log; done &")).ends(125)
+	s = begin(t, on(t, chip, "exec", "sh", "-c", "while sleep 0.1; do kill -0 $$ 2>/dev/null || echo x; echo x >>/tmp/log; done &"))
+	s.await(strings.Repeat("x\n", 20))
+	_ = s.cmd.Process.Signal(syscall.SIGINT)
+	s.ends(130, "still holds its output")
 	begin(t, on(t, chip, "exec", "sh", "-c", "rm -f /tmp/log; until test -s /tmp/log; do sleep 0.1; done")).ends(0)
 }
 
