@@ -22,7 +22,11 @@ func hear(client *sim.Client) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return codec.Decode(payload)
+	m, err := codec.Decode(payload)
+	if _, asked := m.(message.AwaitOutput); asked { // at once, so that the job may get ahead of its output
+		tell(client, message.OutputWritten{})
+	}
+	return m, err
 }
 
 // ask opens a conversation with kernel 0, and returns the first answer.
