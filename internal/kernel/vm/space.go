@@ -26,12 +26,15 @@ type Space struct {
 	mapsShared bool
 	records    uint64 // its share of Memory.records
 	fetched    int64  // pages, since TakeFetched
+	divided    uint64 // pages, since TakeDivided
 	tour       tour
 	watched    bool
-	frozen     bool
-	thawed     node.Queue
-	usage      usage
-	assurance  assurance
+	// countsFetches says that its threads are modelled (fetched.go).
+	countsFetches bool
+	frozen        bool
+	thawed        node.Queue
+	usage         usage
+	assurance     assurance
 
 	// The rest is kept at the root.
 
