@@ -26,6 +26,8 @@ const (
 	NoGate
 	// NoShow asks the client about the file without showing the host the journal.
 	NoShow
+	// Impatient goes on without a client that is slow.
+	Impatient
 )
 
 const calls = 8
@@ -87,7 +89,7 @@ func (v Variant) next(x *search.Stepper[state]) {
 	gated := from.journal != 0 && from.journal.oldest() < from.transcript.oldest() && v != NoGate
 	try(from.transcript != 0 && !gated, "the client writes", func(s *state) { s.land(&s.transcript) })
 	try(from.journal != 0, "the server writes", func(s *state) { s.land(&s.journal) })
-	try(from.wait == forClient && from.transcript == 0, "the client answers", func(s *state) {
+	try(from.wait == forClient && (from.transcript == 0 || v == Impatient), "the wait for the client ends", func(s *state) {
 		if s.wait = forCheck; v == NoCheck {
 			s.wait = nothing
 		}
