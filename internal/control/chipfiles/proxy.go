@@ -28,7 +28,9 @@ const (
 	sysUnlinkat         = 35
 	sysSymlinkat        = 36
 	sysLinkat           = 37
+	sysMount            = 40
 	sysFtruncate        = 46
+	sysFaccessat        = 48
 	sysChdir            = 49
 	sysFchmodat         = 53
 	sysFchownat         = 54

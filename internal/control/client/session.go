@@ -69,6 +69,7 @@ type session struct {
 	inputFile *inputFile // or nil
 	inputPipe *inputPipe // or nil
 	outputs   [message.Streams]*output
+	flags     [message.Streams]sharedFlags
 	broken    chan struct{} // is nudged when an output fails, if that ends the session
 	received  [message.Streams]int64
 	sums      [message.Streams]message.Sum
@@ -76,7 +77,7 @@ type session struct {
 	owed      int      // credit for those changes
 	lastWords []string // the notes of Done
 	copied    func()   // ends the sign of progress
-	admitted  func()   // likewise, while the job waits for memory
+	waited    func()   // likewise, while the job waits for memory or for its last processes
 	debugger  *debugger
 	network   *network        // or nil
 	end       *message.Exited // as the kernel has told it
@@ -242,7 +243,7 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.dropLayer()
-	defer s.showQueued(false)
+	defer s.showWait(false, "")
 	s.startStreams(ctx, greeting)
 	if s.inputFile != nil {
 		defer s.inputFile.locks.close()
@@ -349,9 +350,8 @@ func (s *session) close(ctx context.Context, err error) error {
 	case err != nil:
 		return s.withAdvice(err)
 	case whole && s.complete:
-		s.collect(ctx)
-		if s.inputPipe != nil {
-			s.inputPipe.bookmark.remove()
+		if s.collect(ctx); s.outlivesClient() {
+			findBookmarks(s.chip).remove(s.id)
 		}
 	case s.complete:
 		s.note("not all of the output was written; %s", cmp.Or(s.kept(), "the rest is lost"))
@@ -434,15 +434,20 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.inspectOutput(ctx, m)
 	case message.AwaitOutput:
 		go s.confirmOutput(ctx, s.link.Load(), m)
+	case message.StatusFlags:
+		s.setStatusFlags(m)
 	case message.DescriptorCall:
 		s.callDescriptor(ctx, m)
 	case message.AwaitsMemory:
-		s.showQueued(bool(m))
+		s.showWait(bool(m), "waiting for other jobs to give up memory")
+	case message.Lingers:
+		s.showWait(true, "waiting for the processes that the job has left; Ctrl-C ends that")
 	case message.Signalled:
 		if s.undelivered--; s.undelivered == 0 {
 			s.ending = 0
 		}
 	case message.Exited:
+		s.showWait(false, "")
 		s.exit(ctx, m)
 	case message.Data:
 		if m.Stream != message.Files {
@@ -476,12 +481,12 @@ func (s *session) handle(ctx context.Context, m any) error {
 	return nil
 }
 
-func (s *session) showQueued(waits bool) {
-	if s.admitted != nil {
-		s.admitted()
+func (s *session) showWait(waits bool, what string) {
+	if s.waited != nil {
+		s.waited()
 	}
-	if s.admitted = nil; waits {
-		s.admitted = s.job.Waiting("waiting for other jobs to give up memory")
+	if s.waited = nil; waits {
+		s.waited = s.job.Waiting(what)
 	}
 }
 

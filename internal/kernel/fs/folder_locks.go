@@ -74,11 +74,15 @@ func (h *hostLocking) step(t *node.Task, f *folder, file node.Name, locks []lock
 		})
 	}
 	err := h.question.wait(t)
-	if err == abi.ESTALE { // the host has removed the file, so no program there can come by its lock
-		if record := g.files.Look(file); record != nil && len(record.names) > 0 {
+	if err == abi.ESTALE {
+		record := g.files.Look(file)
+		if record != nil && len(record.names) > 0 {
 			g.doubtPath(n, f, record.names[0])
 		}
-		return nil
+		if record != nil && f.journal.term > 1 && !record.removed && record.sharing.users == foldermsg.UnknownUsers {
+			return err // it may only have moved while no server held it, and be locked there
+		}
+		return nil // the host has removed the file, so no program there can come by its lock
 	} else if err != nil {
 		return err
 	}
@@ -173,10 +177,10 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 		}
 		w.granted = new(followUp)
 		return r.stepLive(t)
-	case err == nil, err == errAbsent && (r.Test || g.folder(w.folder.number) == nil):
+	case err == nil, err == errAbsent && g.folder(w.folder.number) == nil:
 		return r.step(t)
 	case err == errAbsent:
-		if err = g.awaitServer(t, w.folder); err != node.ErrWait && r.Wait {
+		if err = g.awaitServer(t, w.folder, &r.File.Volume); err != node.ErrWait && r.Wait {
 			err = abi.ERESTARTSYS
 		}
 	case err == abi.EAGAIN && r.Test:
@@ -214,9 +218,6 @@ func (r *setLock) lockOnHost(t *node.Task, w *hostLockWait) error {
 	// It counts as soon as a server has it, since the next one may come before the wait has ended, and must take it again.
 	if q := w.locking.question; err == nil || q != nil && q.done && q.err == nil {
 		w.folder.noteLocks(file, after.locks, r.File.Volume.Mount, t.Node.Date())
-		if r.Lock.Type != abi.F_UNLCK {
-			gatewayPart.Of(t.Node).acquit(file, mountRead{r.File.Volume.Mount, t.Node.Date()})
-		}
 	}
 	return err
 }

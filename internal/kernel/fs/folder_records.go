@@ -55,6 +55,8 @@ type hostFile struct {
 	// refusal is the last of a Result, and refusedFor has the mounts of that change, with all that are left of earlier refused ones.
 	refusal    abi.Errno
 	refusedFor []uint32
+	// cut is the version in which that has left the host's file, until the chip takes one of the host's.
+	cut foldermsg.Version
 	// noRoom is likewise, and noRoomAt its change.
 	noRoom   abi.Errno
 	noRoomAt changeRef
@@ -78,6 +80,8 @@ type hostFile struct {
 	story foldermsg.Story
 	// unclosed says that watchers have been told of a write of the host's, and not of its close.
 	unclosed bool
+	// adrift says that it keeps its inode for a watch, though the chip has found none of its names.
+	adrift bool
 	// lostLast says that the links that the host last took from it, while something was watched, were all that it had.
 	lostLast bool
 
@@ -313,6 +317,10 @@ func (g *gateway) target(f *folder, name node.Name) (target foldermsg.Target, er
 		target.Path = "."
 	} else if at, beneath := g.nameIn(f, file); beneath {
 		target, err = g.targetAt(f, at, name)
+	} else if len(file.names) > 0 {
+		target.WasAt = path.Join("...", file.names[0].Name)
+	} else if was, _ := g.pathTo(f, file.sharing.lastName); file.sharing.lastName.Name != "" {
+		target.WasAt = cmp.Or(was, path.Join("...", file.sharing.lastName.Name))
 	}
 	if g.presume(&target, file, file.lastChange); file.moving > 0 {
 		err = errBusy

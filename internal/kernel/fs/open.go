@@ -24,7 +24,7 @@ func (p *Path) open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 	if flags&abi.O_PATH != 0 {
 		flags &= abi.O_PATH | abi.O_DIRECTORY | abi.O_NOFOLLOW | abi.O_CLOEXEC
 	} else {
-		flags |= abi.O_LARGEFILE
+		flags = flags&knownOpenFlags | abi.O_LARGEFILE
 	}
 	if p.purpose = toKeep; writes(flags) || flags&(abi.O_CREAT|abi.O_TRUNC) != 0 {
 		p.purpose = toChange
@@ -53,6 +53,9 @@ func (p *Path) open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 	}
 }
 
+// knownOpenFlags has all that mean something. Linux ignores the rest.
+const knownOpenFlags = 0o37777703
+
 func writes(flags uint32) bool { return flags&abi.O_ACCMODE != abi.O_RDONLY }
 
 func accessOf(flags uint32) access {
@@ -72,6 +75,14 @@ func wanted(flags uint32) want {
 		return wantFetched
 	}
 	return wantContent
+}
+
+// wanted is for the file that has been found.
+func (p *Path) wanted(flags uint32) want {
+	if p.found.Volume.readsAppends(flags) {
+		return wantAttributes
+	}
+	return wanted(flags)
 }
 
 func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err error) {
@@ -252,7 +263,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 	// Nobody knows who has a file of the base open, so its home hears of each writer in case it becomes a program.
 	atHome := truncates || kind == writing && p.found.inBase() || p.more != nil && p.more.opensAtHome
 	if !atHome {
-		a, err := s.acquire(t, &p.ask, p.found, wanted(flags))
+		a, err := s.acquire(t, &p.ask, p.found, p.wanted(flags))
 		if err != nil {
 			return caps.Ticket{}, err
 		}
@@ -279,7 +290,6 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 	file := p.newRegular()
 	if noteOpen(n, &p.found.Ref); p.found.Volume.Kind == Live && wanted(flags).needsBytes() {
 		file.unread = true
-		noteLook(n, &p.dir, p.name) // O_CREAT has not
 	}
 	return p.ticket(n, file.begin(n, kind), flags), nil
 }
@@ -291,15 +301,17 @@ func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
 		return caps.Ticket{}, abi.EROFS
 	}
 	rights := caps.AccessRights(flags) | caps.MayDerive
-	if !p.via.Rights.Has(rights) {
+	if !p.via.Offers().Has(rights) {
 		return caps.Ticket{}, abi.EACCES
 	}
-	if flags&abi.O_PATH == 0 {
-		rights |= p.via.Rights & caps.MayMap
-	}
 	derive := caps.Reopen{Rights: rights, Flags: flags}
+	if flags&abi.O_PATH == 0 {
+		derive.Rights |= p.via.Offers() & caps.MayMap
+	} else if p.found.Type != foreign {
+		derive.Dormant = p.via.Offers()
+	}
 	if flags&abi.O_TRUNC != 0 && (p.found.Type == abi.S_IFREG || p.found.Type == foreign) {
-		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}}, derive})
+		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}, ByPath: p.via.PathOnly}, derive})
 	}
 	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &derive)
 }

@@ -2,6 +2,7 @@ package job
 
 import (
 	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -109,6 +110,8 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 		d.State, d.Status, until = message.Finished, &status, j.exitTime
 	case j.reservation.Waits():
 		d.State, d.WaitsFor = message.Queued, message.ForMemory
+	case fs.AwaitsFolder(n, j.folders):
+		d.State, d.WaitsFor = message.Blocked, message.ForFolder
 	case j.isBlocked(n):
 		d.State = message.Blocked
 	}

@@ -147,7 +147,7 @@ func (g *Gauge) all() int64 {
 }
 
 func (g *Gauge) read(frames int64) *reading {
-	all := g.tell(frames) + heldBeside(g.cfg, g.large.Name())
+	all := g.tell(frames) + heldBeside(g.cfg, g.large.Name()) + g.cfg.SetAside
 	if all > g.cfg.Memory/4 {
 		all += heldBeside(g.cfg, g.small.Name())
 	}

@@ -132,11 +132,6 @@ func (a *attempt) make() error {
 		}
 		return d.Cause
 	}
-	if a.replay == nil && (a.Op == foldermsg.Append || a.Op >= foldermsg.Write && a.File.Held) { // any other change of another file is a conflict
-		a.regain(a.File)
-	} else if a.replay == nil && a.Op == foldermsg.SetAttributes && a.Sets != 0 && a.regain(a.File) {
-		defer a.handles.drop(a.File.Handle) // a later write by the old name must not follow it
-	}
 	if err := a.guardMode(); err != nil {
 		return err
 	}
@@ -222,9 +217,6 @@ func (s *server) noteOwn(at event, now status, known bool) {
 		return
 	}
 	s.remember(d, at.name, s.summarize(now))
-	if s.config.Ahead && now.isRegular() { // the chip need not keep what it has written
-		d.noteUnfetched(at.name)
-	}
 	if !known {
 		s.doubt(d, at.name)
 		s.watcher.suspect(at)

@@ -10,13 +10,15 @@ import (
 const (
 	InstanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME]
 	SupervisorCommand = "_supervisor" // STATE --memo NAME [--first] [--tied|--temporary]
-	FoldersCommand    = "_folders"    // STATE [--locker]
+	FoldersCommand    = "_folders"    // STATE [--locker|--background]
 	RescuerCommand    = "_rescuer"    // STATE
+	TrimCommand       = "_trim"       // STORE
 	FirstFlag         = "--first"
 	ArrivedFlag       = "--arrived"
 	RelapsesFlag      = "--relapses"
 	MemoFlag          = "--memo"
 	LockerFlag        = "--locker"
+	BackgroundFlag    = "--background"
 	TiedFlag          = "--tied"
 	TemporaryFlag     = "--temporary"
 )

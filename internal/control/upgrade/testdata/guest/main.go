@@ -114,16 +114,21 @@ func main() {
 		written, cut, opened := open("written"), open("cut"), open("opened")
 		must(io.ReadAll(written))
 		write("/tmp/fetched", "")
-		await("/tmp/go")
+		awaitInFolder("/tmp/go")
 		must(appended.WriteString("job"))
 		must(written.WriteString("job"))
 		check(cut.Truncate(0))
-		check(opened.Chmod(0o666))
+		check(opened.Chmod(0o644))
 	case "hold-and-append":
 		log := must(os.OpenFile("log", os.O_WRONLY|os.O_APPEND, 0))
 		write("/tmp/fetched", "")
-		await("/tmp/go")
+		awaitInFolder("/tmp/go")
 		must(log.WriteString("PASS"))
+	case "trigger":
+		await("/tmp/fetched")
+		fmt.Println("armed")
+		must(io.ReadAll(os.Stdin))
+		write("/tmp/go", "")
 	case "leave-logger":
 		check(exec.Command("/proc/self/exe", "logger").Start())
 	case "logger":
@@ -205,6 +210,14 @@ func must[T any](v T, err error) T {
 func await(name string) {
 	for _, err := os.Stat(name); err != nil; _, err = os.Stat(name) {
 		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// awaitInFolder is await, and keeps the heartbeat of its folder going meanwhile.
+func awaitInFolder(name string) {
+	for _, err := os.Stat(name); err != nil; _, err = os.Stat(name) {
+		must(os.Stat("."))
+		time.Sleep(time.Millisecond)
 	}
 }
 
