@@ -85,6 +85,7 @@ type session struct {
 
 	exited       bool
 	overdue      bool // the timeout has passed by this host's clock
+	done         bool // Done has come
 	complete     bool // Done has come, and any image has been saved
 	missedEvents bool
 	signals      []message.Signal // all that it has sent
@@ -344,6 +345,9 @@ func (s *session) isEcho(m any) bool {
 // close writes the last of the output, and has the chip forget a job of which this client has had everything.
 func (s *session) close(ctx context.Context, err error) error {
 	if err != errOver {
+		if s.done { // its output has all come, and may tell what went wrong
+			_, _ = s.flush(ctx)
+		}
 		return s.withAdvice(err)
 	}
 	switch whole, err := s.flush(ctx); {
@@ -492,6 +496,7 @@ func (s *session) showWait(waits bool, what string) {
 
 // finish takes the job's last word.
 func (s *session) finish(ctx context.Context, m message.Done) error {
+	s.done = true
 	m.Problems = append(m.Problems, s.missedMounts(m.Borrowed)...)
 	s.result.Counters.Counters, s.lastWords = m.Counters, slices.Concat(m.Notes, m.Problems)
 	if len(m.Problems) > 0 {
