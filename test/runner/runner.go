@@ -109,6 +109,9 @@ func (r *runner) stage(name string, p pool, jobs []job) bool {
 		o := r.execute(j, cores)
 		report := summarize(o.output, o.ending)
 		evidence := ""
+		if r.ctx.Err() != nil && report.failed > 0 { // it is no find of a hunt's, but its output may show a hang
+			j.name, j.round = j.name+", which was interrupted", 0
+		}
 		if report.failed > 0 {
 			failed.Store(true)
 			evidence = r.tally.keep(j, o.dir)
