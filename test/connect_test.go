@@ -85,7 +85,7 @@ func TestConnect(t *testing.T) {
 	awaitWhole(t, hosts[0])
 
 	onHost(t, job, "echo three >a")
-	s := begin(t, outside("exec", "--dir", job, "sh", "-c", pinned+"echo ready; read x; "+tour))
+	s := begin(t, outside("exec", "--dir", job, "sh", "-c", "echo ready; read x; "+tour))
 	s.await("ready")
 	_ = running[1].cmd.Process.Kill()
 	s.enter("\n")
@@ -101,7 +101,7 @@ func TestSalvageFromOutside(t *testing.T) {
 	t.Parallel()
 	hosts, _, addresses, key := startHosts(t)
 	job, into := t.TempDir(), t.TempDir()
-	s := begin(t, on(t, hosts[0], "exec", "--dir", job, "sh", "-c", pinned+"for k in 1 2 3 4 5 6 7 8; do pinned $k sh -c 'cat /lib/libc.so.6 >f'$k; done; echo ready; read x"))
+	s := begin(t, on(t, hosts[0], "exec", "--dir", job, "sh", "-c", "for k in 1 2 3 4 5 6 7 8; do taskset -c $k sh -c 'cat /lib/libc.so.6 >f'$k; done; echo ready; read x"))
 	s.await("ready")
 	_ = s.cmd.Process.Kill()
 	laptop := rookery(t).With("ROOKERY_HOME", t.TempDir())

@@ -14,12 +14,12 @@ import (
 
 // bookkeeping appends numbers to a file without pause, on one kernel after another, and prints each from
 // the next. So all that the client has seen was confirmed. A compiler runs beside it.
-const bookkeeping = pinned + `echo '#include <stdio.h>' >/tmp/a.c
+const bookkeeping = `echo '#include <stdio.h>' >/tmp/a.c
 while ! test -e /tmp/stop; do gcc -O2 -c /tmp/a.c -o /tmp/a.o; done &
 i=0; while ! test -e /tmp/stop; do
 	i=$((i + 1))
-	pinned $((i % 5)) sh -c "echo $i >>/tmp/book"
-	pinned $(((i + 1) % 5)) tail -n 1 /tmp/book
+	taskset -c $((i % 5)) sh -c "echo $i >>/tmp/book"
+	taskset -c $(((i + 1) % 5)) tail -n 1 /tmp/book
 done; wait $!`
 
 // A book is a chip of five kernels that is busy with that.

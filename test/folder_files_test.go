@@ -147,7 +147,7 @@ func TestHardLinksStayOneFile(t *testing.T) {
 	const list = `find . -type f | LC_ALL=C sort | while read f; do echo $(stat -c '%h %a' $f) $(cat $f) $(find . -samefile $f | LC_ALL=C sort); done`
 	for _, step := range []string{
 		"umask 022; mkdir d e; echo old >a; ln a b; ln a d/c; ln a e/c; : >empty; ln empty d/empty",
-		"pinned 1 cat b; pinned 2 sh -c 'echo new >d/c'; pinned 1 cat b; pinned 3 cat a",
+		"taskset -c 1 cat b; taskset -c 2 sh -c 'echo new >d/c'; taskset -c 1 cat b; taskset -c 3 cat a",
 		"echo more >>a; rm a; echo x >>d/empty",
 		"mv d moved",
 		"mv b e/b; ln empty again",
@@ -161,8 +161,8 @@ func TestHardLinksStayOneFile(t *testing.T) {
 			onHost(t, host, script)
 			continue
 		}
-		want := onHost(t, host, `umask 022; pinned() { shift; "$@"; };`+step+";"+list)
-		expect(t, step, run(t, on(t, running, "exec", "--dir", chip, "sh", "-ec", pinned+step+";"+list)), want)
+		want := onHost(t, host, `umask 022; taskset() { shift 2; "$@"; };`+step+";"+list)
+		expect(t, step, run(t, on(t, running, "exec", "--dir", chip, "sh", "-ec", step+";"+list)), want)
 		expect(t, "after "+step, onHost(t, chip, list), onHost(t, host, list))
 	}
 }

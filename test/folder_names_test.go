@@ -137,7 +137,7 @@ func TestJobsOfTwoUsersNeverBothWinAName(t *testing.T) {
 	const tickets = 400
 	m, dir := remoteMachine(t), t.TempDir()
 	first := m.shell(t, "--dir", dir)
-	second := newShell(t, pinned+fails+"\n", func(args ...string) *exec.Cmd {
+	second := newShell(t, fails+"\n", func(args ...string) *exec.Cmd {
 		cmd := m.client(t, true, m.verb, append([]string{"--dir", dir}, args...)...)
 		cmd.Path, cmd.Args = must(exec.LookPath("unshare"))(t), append([]string{"unshare", "--map-user=4321", "--map-group=4321", cmd.Path}, cmd.Args[1:]...)
 		return cmd

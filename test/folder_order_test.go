@@ -112,7 +112,7 @@ func TestAJobSeesTheHostsChanges(t *testing.T) {
 			for _, text := range []string{"0001", "0002"} {
 				first.do("cat d/a")
 				edit(text)
-				expect(t, "after input", first.do("pinned 1 cat d/a"), text)
+				expect(t, "after input", first.do("taskset -c 1 cat d/a"), text)
 			}
 			edit("0003")
 			second := m.job(t, `trap 'cat d/a; kill $!; exit 0' TERM; sleep 1000 & cat d/a; wait`, "--dir", root+"/p")
@@ -147,11 +147,11 @@ func editBy(script string) func(*testing.T, string) func(string) {
 // These test line 4.
 func TestTheHostSeesAJobsChanges(t *testing.T) {
 	// It is still open, on another kernel than that of the job's shell, when the host looks.
-	const write = `exec 4>a; pinned 2 seq 20000 >&4; `
+	const write = `exec 4>a; taskset -c 2 seq 20000 >&4; `
 	onAllMachines(t, subtests(map[string]func(*testing.T, *machine){
 		"before its output": func(t *testing.T, m *machine) {
 			dir := t.TempDir()
-			job := m.job(t, `exec 4>a; while read i; do pinned $((i % 3)) echo $i >&4; echo; done`, "--dir", dir)
+			job := m.job(t, `exec 4>a; while read i; do taskset -c $((i % 3)) echo $i >&4; echo; done`, "--dir", dir)
 			for i := 1; i <= 20; i++ {
 				job.enter(fmt.Sprintln(i))
 				for deadline := within(t, 1); len(job.stdout.String()) < i && deadline.Err() == nil; {

@@ -53,7 +53,7 @@ func TestJobsShareAFolder(t *testing.T) {
 		},
 		"two mounts of one job are one tree": func(t *testing.T, m *machine) {
 			dir := folderWith(t, "mkdir d; echo old >d/f")
-			const script = "cat /out/f d/f; echo new >/out/f; pinned 1 cat d/f; mv d/f d/g; pinned 2 ls /out; fails mv /out/g d/g"
+			const script = "cat /out/f d/f; echo new >/out/f; taskset -c 1 cat d/f; mv d/f d/g; taskset -c 2 ls /out; fails mv /out/g d/g"
 			expect(t, "the job", m.job(t, script, "--dir", dir, "--mount", dir+"/d:/out").ends(0, "same file"), "old\nold\nnew\ng\n")
 			expect(t, "the folder", onHost(t, dir, "grep -r ."), "d/g:new\n")
 		},

@@ -54,7 +54,7 @@ func TestWhatWaitsForAFolderCanBeKilled(t *testing.T) {
 		},
 		"a process whose change the lost server was sent": func(t *testing.T, m *machine) {
 			sh := m.shell(t, "--dir", t.TempDir())
-			sh.send(`pinned 2 perl -e '$| = 1; print "pid $$;\n"; mkdir "d" and rmdir "d" or die while 1' 2>/dev/null || echo ended`)
+			sh.send(`taskset -c 2 perl -e '$| = 1; print "pid $$;\n"; mkdir "d" and rmdir "d" or die while 1' 2>/dev/null || echo ended`)
 			sh.await(";\n")
 			pid := regexp.MustCompile(`pid (\d+);`).FindStringSubmatch(sh.stdout.String())[1]
 			m.pauseServer(sh)

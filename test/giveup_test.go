@@ -14,9 +14,9 @@ import (
 )
 
 // hoard makes files of every kind on several kernels. Those of the loop are under names that their kernel has been lent.
-const hoard = pinned + `cd /tmp; pinned 1 sh -ec 'mkdir -m 750 d; echo one >d/one; ln d/one d-one; ln -s d/one link; mkfifo fifo; chown 7:8 d/one
+const hoard = `cd /tmp; taskset -c 1 sh -ec 'mkdir -m 750 d; echo one >d/one; ln d/one d-one; ln -s d/one link; mkfifo fifo; chown 7:8 d/one
 	truncate -s 1G sparse; echo end >>sparse; seq 200000 >/root/numbers; echo kept >/ws/kept'
-	pinned 2 sh -c 'for i in $(seq 100); do echo $i >d/many-$i; done'; pinned 6 sh -c 'echo six >d/six'`
+	taskset -c 2 sh -c 'for i in $(seq 100); do echo $i >d/many-$i; done'; taskset -c 6 sh -c 'echo six >d/six'`
 
 const lookAtHoard = `cd /tmp; stat -c '%n %F %a %u:%g %h %Y' d d/one d-one link fifo sparse; cat link /ws/kept d/many-* /root/numbers | cksum; tail -c 4 sparse`
 
@@ -30,7 +30,7 @@ func TestGivingUpAKernelKeepsTheOtherFiles(t *testing.T) {
 	chip, into := up(t, 9), t.TempDir()
 	withVolume(t, chip, hoard)
 	before := withVolume(t, chip, lookAtHoard)
-	withVolume(t, chip, pinned+`pinned 2 sh -c 'for i in $(seq 100); do echo $i >/tmp/d/lent-$i; done; : >/tmp/d/lent-last'`)
+	withVolume(t, chip, `taskset -c 2 sh -c 'for i in $(seq 100); do echo $i >/tmp/d/lent-$i; done; : >/tmp/d/lent-last'`)
 	begin(t, on(t, chip, "give-up", "--into", into, "--yes")).ends(125, "no kernel is lost")
 	run(t, on(t, chip, "down"))
 	for _, id := range (replica.Layout{Kernels: 9}).Seats(6) {

@@ -24,14 +24,14 @@ func TestGuestMountsKeepToWhatTheJobWasGiven(t *testing.T) {
 	chip, host := up(t, 4), t.TempDir()
 	onHost(t, host, "mkdir -p job/fixed; echo fixed >job/fixed/a; echo outside >outside")
 	sh := func(script string, flags ...string) *session {
-		return begin(t, on(t, chip, "exec", append(flags, "sh", "-ec", pinned+fails+mounting+script)...))
+		return begin(t, on(t, chip, "exec", append(flags, "sh", "-ec", fails+mounting+script)...))
 	}
-	s := sh(`bind /job /tmp/flat; pinned 1 touch /tmp/flat/made; fails ls /tmp/flat/../outside
+	s := sh(`bind /job /tmp/flat; taskset -c 1 touch /tmp/flat/made; fails ls /tmp/flat/../outside
 		fails touch /tmp/flat/fixed/a; fails mv /tmp/flat/fixed /tmp/flat/moved
-		bind /job/fixed /tmp/copy; fails writable /job/fixed; fails writable /tmp/copy; fails pinned 2 rm /tmp/copy/a
+		bind /job/fixed /tmp/copy; fails writable /job/fixed; fails writable /tmp/copy; fails taskset -c 2 rm /tmp/copy/a
 		detach /job/fixed; fails touch /job/fixed/a; fails mv /job/fixed /job/moved
 		fails unshare -rm touch /tmp/copy/b /var/tmp/deep/given/b; cat /var/tmp/deep/given/a
-		tmpfs /tmp/own; echo own >/tmp/own/file; cd /tmp/own; echo $$ ready; read x; pinned 3 cat file /tmp/copy/a`,
+		tmpfs /tmp/own; echo own >/tmp/own/file; cd /tmp/own; echo $$ ready; read x; taskset -c 3 cat file /tmp/copy/a`,
 		"--name", "mounter", "--mount", host+"/job:/job", "--mount", host+"/job/fixed:/job/fixed:ro", "--mount", host+"/job/fixed:/var/tmp/deep/given:ro")
 	s.await(" ready\n")
 	pid := strings.Fields(s.stdout.String())[1]

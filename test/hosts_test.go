@@ -87,10 +87,10 @@ func TestHosts(t *testing.T) {
 	onHost(t, job, "echo one >a; echo two >b")
 	lost := t.TempDir()
 	onHost(t, lost, "echo zero >a")
-	late := begin(t, on(t, hosts[2], "exec", "--dir", lost, "sh", "-c", pinned+"echo ready; read x; pinned 5 cat a >/tmp/a"))
+	late := begin(t, on(t, hosts[2], "exec", "--dir", lost, "sh", "-c", "echo ready; read x; taskset -c 5 cat a >/tmp/a"))
 	late.await("ready")
 	s := begin(t, on(t, hosts[0], "exec", "--dir", job, "sh", "-c",
-		pinned+"echo ready; read x; pinned 8 cat b >c; echo read; read x; pinned 8 cat a >d"))
+		"echo ready; read x; taskset -c 8 cat b >c; echo read; read x; taskset -c 8 cat a >d"))
 	s.await("ready")
 	_ = running[2].cmd.Process.Kill()
 	waitUntil(t, "the host's instances have ended", func() bool { return len(processesNaming("\x00_instance\x00"+hosts[2].State)) == 0 })

@@ -29,7 +29,7 @@ func startHostsOf(t *testing.T, cores string) (hosts [3]*rig.Chip, running [3]*s
 }
 
 // tour has a shell visit kernels on every host, each time from kernel 0.
-const tour = "for k in 1 2 3 4 5; do pinned $k cat a; done >>b; "
+const tour = "for k in 1 2 3 4 5; do taskset -c $k cat a; done >>b; "
 
 func TestTrafficGoesRoundABrokenLink(t *testing.T) {
 	t.Parallel()
@@ -41,9 +41,9 @@ func TestTrafficGoesRoundABrokenLink(t *testing.T) {
 	}
 	// Only a lost frame shows that a link is broken. Short mail may all go through keepers, so a tour need send nothing
 	// straight from 4 to 0. Mail that fills a pipe is too long for them.
-	const longMail = "pinned 4 cat long | pinned 0 cat >copy; "
+	const longMail = "taskset -c 4 cat long | taskset -c 0 cat >copy; "
 	// This client is on one side of the link, and its kernel on the other.
-	s := begin(t, on(t, hosts[1], "exec", "--via", "0", "--dir", job, "sh", "-c", pinned+"echo ready; while read x; do "+tour+longMail+"echo $x; done"))
+	s := begin(t, on(t, hosts[1], "exec", "--via", "0", "--dir", job, "sh", "-c", "echo ready; while read x; do "+tour+longMail+"echo $x; done"))
 	s.await("ready")
 	for _, c := range []struct{ fault, link string }{
 		{"h0 h1", "hosts h0 and h1 is broken: traffic goes round by h2"},

@@ -45,10 +45,10 @@ func loseIndexUnder(t *testing.T, wrapper ...string) {
 	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", root, "--durability", "crash")
 	other := detach(t, chip, "--via", "0", "sh", "-c", "echo kept")
 	flags := append([]string{"--via", "0", "--save-image", "saved", "--mount", dir + ":/telltale:ro", "--cwd", "/work"}, wrapper...)
-	s := begin(t, on(t, chip, "exec", append(flags, "taskset", "-c", "0", "sh", "-c", pinned+`
+	s := begin(t, on(t, chip, "exec", append(flags, "taskset", "-c", "0", "sh", "-c", `
 		echo made >made; exec 4<a 5>>b 6<d 7</telltale/a 8>/dev/null; cd d; echo ready
 		until [ -e /tmp/rest ]; do :; done; echo resting; read x
-		for try in 'read x <c' 'cat /work/b' 'read x </telltale/a' 'read x <&4' 'echo >&5' 'echo >new' 'pinned 2 cat c' 'cd /proc/self/fd/6'; do
+		for try in 'read x <c' 'cat /work/b' 'read x </telltale/a' 'read x <&4' 'echo >&5' 'echo >new' 'taskset -c 2 cat c' 'cd /proc/self/fd/6'; do
 			(eval "$try") >&8 2>&8 && echo "$try"
 		done; echo * /work/* /telltale/*; pwd -P 2>&8; echo tried`)...))
 	s.await("ready")

@@ -118,7 +118,7 @@ func subtests(tests map[string]func(*testing.T, *machine)) func(*testing.T, *mac
 
 // command prepares a job that runs a script.
 func (m *machine) command(t *testing.T, script string, flags ...string) *exec.Cmd {
-	return m.client(t, false, m.verb, append(flags, "sh", "-ec", pinned+fails+script)...)
+	return m.client(t, false, m.verb, append(flags, "sh", "-ec", fails+script)...)
 }
 
 // job begins one.
@@ -130,7 +130,7 @@ func (m *machine) job(t *testing.T, script string, flags ...string) *session {
 // shell returns once a shell runs as a job.
 func (m *machine) shell(t *testing.T, flags ...string) *shell {
 	t.Helper()
-	return newShell(t, pinned+fails+"\n", func(args ...string) *exec.Cmd {
+	return newShell(t, fails+"\n", func(args ...string) *exec.Cmd {
 		return apart(t, m.client(t, false, m.verb, append(flags, args...)...))
 	})
 }

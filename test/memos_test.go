@@ -60,7 +60,7 @@ func TestAHostIsLostJustAfterADrain(t *testing.T) {
 		t.Fatal("the host was not drained")
 	}
 	must(0, rig.Signal(victims[0], syscall.SIGKILL))(t)
-	script := pinned + "for core in 0 1 2 3 4 5 6 7; do pinned $core cat /tmp/a; done"
+	script := "for core in 0 1 2 3 4 5 6 7; do taskset -c $core cat /tmp/a; done"
 	expect(t, "what the kernels read", run(t, on(t, hosts[0], "exec", "sh", "-c", script)), strings.Repeat("kept\n", 8))
 }
 

@@ -18,15 +18,15 @@ func TestMounts(t *testing.T) {
 	chip, host := up(t, 4), t.TempDir()
 	onHost(t, host, "mkdir -p job own/sub own/inner fixed/empty inner; echo own >own/a; echo fixed >fixed/a; echo old >inner/old")
 	sh := func(script string, flags ...string) *session {
-		cmd := on(t, chip, "exec", append(flags, "sh", "-ec", pinned+fails+script)...)
+		cmd := on(t, chip, "exec", append(flags, "sh", "-ec", fails+script)...)
 		cmd.Dir = host + "/own/sub"
 		return begin(t, cmd)
 	}
 	all := []string{"--dir", host + "/job", "--mount", "../../inner:" + host + "/own/inner", "--mount", "..", "--mount", host + "/fixed:/lib/new/fixed:ro",
 		"--mount", host + "/fixed:/job/data:ro"}
-	s := sh(`cd /lib/new/fixed; pinned 1 pwd; cat a ../fixed/a /job/data/a; cd ../../../..; pinned 2 pwd
+	s := sh(`cd /lib/new/fixed; taskset -c 1 pwd; cat a ../fixed/a /job/data/a; cd ../../../..; taskset -c 2 pwd
 		fails touch /lib/new/fixed/b; fails touch /lib/new/b; fails rmdir /job/data; fails mv /job/data /job/moved; fails ln /job/data/a /job/link
-		cd `+host+`/own; pinned 3 cp a inner/copy; pinned 2 mv inner/old sub; cd inner; exec 3<copy; readlink /proc/self/fd/3 /proc/self/root
+		cd `+host+`/own; taskset -c 3 cp a inner/copy; taskset -c 2 mv inner/old sub; cd inner; exec 3<copy; readlink /proc/self/fd/3 /proc/self/root
 		grep -c ' /lib/new/fixed .* ro' /proc/mounts; echo $$; read x`, all...)
 	s.await("\n1\n")
 	waitUntil(t, "the job has printed nine lines", func() bool { return strings.Count(s.stdout.String(), "\n") == 9 })
@@ -128,7 +128,7 @@ func TestMountsAndImagesCrossHosts(t *testing.T) {
 	run(t, outside("exec", compile(t, crossCompiler, "../guest/tests/mounts.c"), "job_mounts_in_its_first_namespace"))
 	begin(t, outside("exec", "--save-image", "failed", "sh", "-c", "echo >/a; exit 3")).ends(3, "failed was not saved")
 	id := strings.TrimSpace(run(t, outside("exec", "--detach", "--via", "8", "--mount", dir+"/in:/in:ro", "--mount", dir+"/out:/out", "--save-image", "new",
-		"sh", "-ec", pinned+"read x; pinned 4 cat /in/a >/made; pinned 1 cat /made >/out/b")))
+		"sh", "-ec", "read x; taskset -c 4 cat /in/a >/made; taskset -c 1 cat /made >/out/b")))
 	_ = running[2].cmd.Process.Kill()
 	laptop = laptop.With("ROOKERY_HOME", t.TempDir())
 	must(0, os.Rename(dir+"/out", dir+"/moved"))(t)

@@ -82,7 +82,7 @@ func TestSalvageAfterALossOfPower(t *testing.T) {
 	debian(t)
 	chip := must(rookery(t).Up(within(t, 1), "--kernels", "9", "--image", imageName, "--durability", "power"))(t)
 	t.Cleanup(func() { must(0, chip.Down())(t) })
-	s := begin(t, on(t, chip, "exec", "--dir", t.TempDir(), "sh", "-ec", pinned+`i=0; while :; do i=$((i + 1)); pinned $((i % 9)) sh -c "echo $i >>book"; echo $i; done`))
+	s := begin(t, on(t, chip, "exec", "--dir", t.TempDir(), "sh", "-ec", `i=0; while :; do i=$((i + 1)); taskset -c $((i % 9)) sh -c "echo $i >>book"; echo $i; done`))
 	s.await(counted(20))
 	run(t, on(t, chip, "fault", "power"))
 	_ = s.cmd.Process.Kill()

@@ -56,7 +56,7 @@ var commands = []string{
 }
 
 // busy takes long enough for a fault to fall into it, and would show a change that is made twice, or not at all.
-const busy = `mkdir -p work; cd work; for i in $(seq 12); do mkdir d; echo {n} $i >>log; pinned $((i % 3)) cp log d/f; ln d/f g; mv d e; cat g >>sum; rm -r e g; done`
+const busy = `mkdir -p work; cd work; for i in $(seq 12); do mkdir d; echo {n} $i >>log; taskset -c $((i % 3)) cp log d/f; ln d/f g; mv d e; cat g >>sum; rm -r e g; done`
 
 var placeholder = regexp.MustCompile(`{[a-z2]+}`)
 

@@ -21,7 +21,7 @@ import (
 )
 
 // scribe makes files on several kernels, removes one that it was given, and waits.
-const scribe = pinned + `pinned 4 sh -c 'echo four >four'; pinned 5 sh -c 'i=0; while test $i -lt 3000; do echo $i; i=$((i+1)); done >long'
+const scribe = `taskset -c 4 sh -c 'echo four >four'; taskset -c 5 sh -c 'i=0; while test $i -lt 3000; do echo $i; i=$((i+1)); done >long'
 	cat sub/a same >/dev/null; echo more >>sub/a; echo ready; read x`
 
 func scribesFolder(t *testing.T) string {
@@ -41,7 +41,7 @@ func leaveJob(t *testing.T, chip *rig.Chip, args ...string) {
 func TestSalvage(t *testing.T) {
 	t.Parallel()
 	chip, job := up(t, 9), scribesFolder(t)
-	script := strings.Replace(scribe, "echo ready", "rm same; pinned 2 mkdir made; pinned 3 cp long made; echo ready", 1)
+	script := strings.Replace(scribe, "echo ready", "rm same; taskset -c 2 mkdir made; taskset -c 3 cp long made; echo ready", 1)
 	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", job, "sh", "-c", script))
 	s.await("ready")
 	time.Sleep(time.Second) // a backup that no commit has needed is sent the last entries later, and only such a one may be left
@@ -239,7 +239,7 @@ func TestStatusSaysWhatKernelsWaitFor(t *testing.T) {
 	if text := run(t, on(t, chip, "status")); strings.Contains(text, "wait") {
 		t.Errorf("a healthy chip says:\n%s", text)
 	}
-	s := begin(t, on(t, chip, "exec", "--via", "0", "sh", "-c", pinned+"echo ready; read x; pinned 4 cat </dev/null; read x"))
+	s := begin(t, on(t, chip, "exec", "--via", "0", "sh", "-c", "echo ready; read x; taskset -c 4 cat </dev/null; read x"))
 	s.await("ready")
 	run(t, on(t, chip, "fault", "kill", "9"))
 	run(t, on(t, chip, "fault", "pause", "4"))

@@ -171,12 +171,3 @@ func counted(n int) string {
 	}
 	return string(text)
 }
-
-// pinned defines a shell function that is `taskset -c`, for a kernel that a fault may hold up. Promise 3 lets
-// a move that gets no answer in time fail with EAGAIN. It tries again after that, and after nothing else.
-const pinned = `pinned() {
-	until said=$(taskset -c "$@" 2>&1 >&3); do
-		case $said in *"affinity: Resource temporarily unavailable") ;; *) echo "$said" >&2; return 1 ;; esac
-	done 3>&1
-}
-`

@@ -119,7 +119,7 @@ func signalAHostOfABatchJob(t *testing.T, host int, sig syscall.Signal) {
 		pid = must(strconv.Atoi(strings.Fields(string(stat[bytes.LastIndexByte(stat, ')'):]))[2]))(t)
 	}
 	must(0, rig.Signal(pid, sig))(t)
-	run(t, on(t, chip, "exec", "sh", "-c", pinned+"pinned 2 sleep 2; touch /tmp/go"))
+	run(t, on(t, chip, "exec", "sh", "-c", "taskset -c 2 sleep 2; touch /tmp/go"))
 	batch.ends(3)
 }
 

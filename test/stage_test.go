@@ -103,9 +103,9 @@ func (s *stage) tick() {
 
 func (s *stage) prelude() string {
 	if s.machine == nil {
-		return `pinned() { shift; "$@"; }` + "\n"
+		return `taskset() { shift 2; "$@"; }` + "\n"
 	}
-	return pinned + "mkdir -p $TMPDIR\n"
+	return "mkdir -p $TMPDIR\n"
 }
 
 func (s *stage) native(dir string, args ...string) *exec.Cmd {

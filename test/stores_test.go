@@ -209,8 +209,8 @@ func TestCallsFailOnAFileOfWhichEveryCopyIsLost(t *testing.T) {
 	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
 	other := strings.TrimSpace(run(t, on(t, chip, "exec", "--via", "0", "--detach", "sh", "-c", "echo kept")))
 	onHost(t, dir, "for f in a b c d; do printf $f$f >$f; done; chmod +x d")
-	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "sh", "-c", pinned+`exec 2>&1 4<a 5<b 6<c 7<d; echo ready; read x
-		pinned 0 cat a; pinned 2 cat a; echo more >>b; echo new >c; ./d; echo tried
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "sh", "-c", `exec 2>&1 4<a 5<b 6<c 7<d; echo ready; read x
+		taskset -c 0 cat a; taskset -c 2 cat a; echo more >>b; echo new >c; ./d; echo tried
 		read x; cat a b c; echo read; read x`))
 	s.await("ready")
 	for _, content := range []string{"aa", "bb", "cc", "dd"} {
@@ -221,7 +221,7 @@ func TestCallsFailOnAFileOfWhichEveryCopyIsLost(t *testing.T) {
 	run(t, on(t, chip, "exec", "--dir", dir, "cat", "c"))
 	for _, fault := range [][3]string{{"pause", "resume", "0"}, {"kill", "restart", "2"}} {
 		run(t, on(t, chip, "fault", fault[0], fault[2]))
-		run(t, on(t, chip, "exec", "--via", "1", "sh", "-c", pinned+"pinned "+fault[2]+" cat /dev/null"))
+		run(t, on(t, chip, "exec", "--via", "1", "sh", "-c", "taskset -c "+fault[2]+" cat /dev/null"))
 		run(t, on(t, chip, "fault", fault[1], fault[2]))
 		awaitWhole(t, chip)
 	}
@@ -262,8 +262,8 @@ func TestWhatAnInstanceHasReadIsPutBack(t *testing.T) {
 	home, dir := t.TempDir(), t.TempDir()
 	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
 	onHost(t, dir, "printf one >a")
-	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "taskset", "-c", "0", "sh", "-c", pinned+`
-		for k in 0 2 1 0; do pinned $k cat a /dev/null; echo " on $k"; read x; done`))
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "taskset", "-c", "0", "sh", "-c", `
+		for k in 0 2 1 0; do taskset -c $k cat a /dev/null; echo " on $k"; read x; done`))
 	said := ""
 	goOn := func(keys, kernel string) {
 		s.enter(keys)
