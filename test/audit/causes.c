@@ -59,7 +59,7 @@ static void fail(const char *what, long n) { dprintf(1, "%s: %s: %ld (objects %d
 static void pin(int cpu) {
 	cpu_set_t set = {0};
 	CPU_SET(cpu, &set);
-	while (sched_setaffinity(0, sizeof set, &set) && errno == EAGAIN) {}
+	OK(sched_setaffinity(0, sizeof set, &set));
 }
 static void handle(int sig) { handled = sig; }
 static void get(int fd) { for (char c; read(fd, &c, 1) < 0 && errno == EINTR;) {} }
@@ -171,7 +171,7 @@ static void act(void) {
 	case SPACE: limit(RLIMIT_AS, 4096); break;
 	case NICE: OK(setpriority(PRIO_PROCESS, target, 19)); break;
 	case PGID: OK(setpgid(target, target)); break;
-	case PINNED: CPU_SET(id, &set); while (sched_setaffinity(target, sizeof set, &set) && errno == EAGAIN) {} break;
+	case PINNED: CPU_SET(id, &set); OK(sched_setaffinity(target, sizeof set, &set)); break;
 	case FLAGS: OK(fcntl(ends[0], F_SETFL, 0)); break;
 	case ASYNC: case POLLED: case EPOLLED: case EDGE: case NESTED: put(ends[1]); break;
 	case EVENT: OK(eventfd_write(fd, 1)); break;

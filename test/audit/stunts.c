@@ -31,7 +31,7 @@ static int first, cpus;
 static void pin(int n) {
 	cpu_set_t set = {0};
 	CPU_SET((first + n) % cpus, &set);
-	while (sched_setaffinity(0, sizeof set, &set) && errno == EAGAIN) {}
+	OK(sched_setaffinity(0, sizeof set, &set));
 }
 
 static void reap(pid_t child, int want) {
@@ -184,7 +184,7 @@ static void vectors(void) {
 	for (int move = 0; move < 12; move++) {
 		cpu_set_t set = {0};
 		CPU_SET(rand() % cpus, &set);
-		if (sched_setaffinity(child, sizeof set, &set) && errno != EAGAIN) fail("a move", errno);
+		OK(sched_setaffinity(child, sizeof set, &set));
 		usleep(50000);
 	}
 	*turn = 2, reap(child, 0);
