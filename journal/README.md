@@ -165,6 +165,12 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [which-folder-a-job-gets.md](which-folder-a-job-gets.md): when one server may act for another client's job.
 - [waiting-for-a-folders-server.md](waiting-for-a-folders-server.md): which calls wait for a server that is gone, given that a detached build must finish.
 - [carried-files.md](carried-files.md): how an archive carries the files that only a job has.
+- [no-server-no-progress.md](no-server-no-progress.md): why jobs wait for their folders, and a heartbeat that costs an idle chip nothing.
+- [background-folder-server.md](background-folder-server.md): a folder server that outlives its client.
+- [no-search-in-folders.md](no-search-in-folders.md): a folder is never searched.
+- [descriptor-budget.md](descriptor-budget.md): one budget for a server's descriptors.
+- [one-server-for-an-account.md](one-server-for-an-account.md): what one journal for an account still takes.
+- [asking-the-host.md](asking-the-host.md): streams wait where the chip had guessed, and what exact reads of stdin would cost.
 
 ## Knowing that it works
 - [known-limits-and-leads.md](known-limits-and-leads.md): what has become of each limit and suspicion that was listed at 0b1bbdee.

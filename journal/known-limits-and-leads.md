@@ -12,10 +12,10 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 | K4 | Until a restored chip has every instance `up`, a disk or host of the abandoned history is believed over the restored ones | Run. A host of the abandoned history that starts together with the restored ones is believed: the file had its later content. Once the restored chip had confirmed a write, that stood, though every instance was still catching up (one run each). The first case is two old disks of three, but falls short of P57. No fix was tried |
 | K5 | Rot that moves no ctime leaves an instance `up` until it is read back (chunks | Fixed: `up` has every file of an instance read back past the cache, and mends the copies of jobs' files (aw3). `TestUpMendsRotBeneathTheCache`, `TestUpMendsASecondCopy`. It also reads the whole image, and makes missing copies again, unless the chip has just been restored: bi3, in test/open. `status` and a change of hosts still read only a part |
 | K6 | A log that is cut short or zeroed passes for torn, and so acts as an unnoticed old disk | Fixed after any `down`, and on one host with `power` after a crash too. `TestLogsThatAreCutShortDoNotPassForOld`. Left, not tried: on many hosts or with `crash`, two logs that are cut between a crash and the next start or `down`. That is two bad disks |
-| K7 | While a folder is out of reach, `fsync` succeeds with the bytes only on the chip | Fixed while a folder's server restarts, and for output (v4). With no server to come it stays: [why](waiting-for-a-folders-server.md) |
+| K7 | While a folder is out of reach, `fsync` succeeds with the bytes only on the chip | Fixed: [jobs wait](no-server-no-progress.md) |
 | K8 | `salvage` may give files older than what was confirmed, and no output | No bug, by reading: beyond P3 and P47, and what P50 and P100 say. What only lost disks had cannot be named |
 | K9 | With `durability = "crash"` a reboot is a bad disk for each instance of the host, and a chip of 1 or 2 kernels has one copy | No bug, by reading: the promises are for `power`, and for three kernels or more |
-| K10 | After `upgrade` or `export`, the check of what an absent job read misses a host's change that a later one hides | Fixed in part. The rest is in test/open |
+| K10 | After `upgrade` or `export`, the check of what an absent job read misses a host's change that a later one hides | Fixed: [jobs wait](no-server-no-progress.md) |
 | K11 | Input that a killed client had read is lost, and up to 1 MiB of a terminal or device is consumed though the job never reads it | Fixed for devices and datagram sockets: `TestAJobTakesOneMessageOfStdinForEachRead`. The job's own terminal: no design avoids it |
 | K12 | If a folder's server dies in `rename`, `rmdir` or `symlink` (or `link` or `unlink` on another mount or overlayfs | Fixed for a killed server, on x86-64; otherwise the status is 125. After a loss of power there is still at most a note |
 | K13 | When that server dies, a program that `/proc` does not show silently stops sharing a job's removed temporary file | Fixed: the file is kept through a restart, or the status is 125. `TestAHiddenUserOfATemporaryFileIsNotCutOffInSilence` |
@@ -26,14 +26,14 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 | K18 | A job can see the host's changes out of order | Fixed, as s14 and ai7, but for reads of open files (au1, in test/open) and loads from mappings |
 | K19 | A lock on a redirected stream that was taken with no client, or under an earlier one, succeeds and excludes nobody on the host | Fixed. `TestALockOfAStreamNeedsAClient` |
 | K20 | A job's folder locks end with a serving client or the host while it believes it holds them | Fixed in part: the 125 covers the job's other folders. The lock still ends with a client that serves |
-| K21 | While no server answers, a job is told that it won `O_EXCL`, `mkdir` or `unlink` though the host won too | Fixed while a folder's server restarts. The rest is in test/open |
+| K21 | While no server answers, a job is told that it won `O_EXCL`, `mkdir` or `unlink` though the host won too | Fixed: [jobs wait](no-server-no-progress.md) |
 | K22 | `make` misses a source with an old time, or saved during its compile, and the race lasts 50 ms to 1 s longer | No bug: Linux does the same |
 | K23 | A mapping is not shared with the host, so one SQLite database in WAL mode is unsafe | Not reproduced: in four runs a job and the host wrote one WAL database, and it was whole. The mapping is still not shared |
 | K24 | On FUSE and NFS a host's store through a mapping is missed until it is dated | Not tried |
-| K25 | Another reader of a piped stdin can get the same bytes as the job (125) | Fixed in part: `TestEachRecordOfStdinGoesToOneReader`, `TestAReadOfStdinWaitsForAStoppedClient`. Beyond the allowance, and for splice and sendfile, still 125, now for files too. Tried and failed: with no allowance two tests ran out of time, and waiting only beside another holder of stdin caused bh3. In test/open |
+| K25 | Another reader of a piped stdin can get the same bytes as the job (125) | Fixed in part: `TestEachRecordOfStdinGoesToOneReader`, `TestAReadOfStdinWaitsForAStoppedClient`. Beyond the allowance, and for splice and sendfile, still 125, now for files too. Tried and failed: with no allowance two tests ran out of time, and waiting only beside another holder of stdin caused bh3. In test/open. Waiting in every read was [timed again](asking-the-host.md): stdio's reads are 6 times slower, and `while read` 14 times |
 | K26 | `attach` without its note in `$TMPDIR` can resume at the wrong place in piped input that repeats | Fixed, also after a second kill (bh5). `TestAttachDoesNotGuessItsPlaceInAPipe` |
 | K27 | With no client, `fstat` of a stdin file gives an old size | Fixed in part: changed bytes (`TestAJobReadsWhatItsStdinHoldsNow`), `SEEK_END` (`TestASeekToTheEndOfStdinWaitsForAClient`). A waiting `fstat` was built and undone: Python calls it as it starts. In test/open |
-| K28 | `sysinfo` and `/proc` totals count a kernel that is silent for 3 s with old figures or not at all | Not tried. journal/bugs/k26 proves that no answer in time can be right, and `TestSysinfoNeedsNoBystander` forbids waiting. It stays in test/open |
+| K28 | `sysinfo` and `/proc` totals count a kernel that is silent for 3 s with old figures or not at all | Fixed: they wait. See journal/bugs/k26 |
 | K29 | `down` returns 0 while hosts run on | Fixed for closed local tunnels, and for former members that are present or heard. `TestDownFailsForAHostBehindATunnelThatHasClosed` (which hides the sockets, and has no real tunnel), `TestDownFailsForALivingHostThatIsNoLongerAMember`. Left by choice: a lost host on another machine that nobody hears counts as gone |
 | K30 | Before Linux 6.10 a closed stream is taken for `/dev/null`, so writes to it succeed | Fixed on amd64 and arm64, as n95: `TestWhatIsInherited` |
 | K31 | False 125s | Not tried. Each is a doubt that the server cannot settle, and loses nothing |
@@ -42,12 +42,12 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 | K34 | In a folder, `chown` and attributes outside `user.` succeed but stay on the chip, and a FIFO or socket does not connect to the host | Unchanged: [why](waiting-for-a-folders-server.md) |
 | K35 | A loaded library is a snapshot, so later writes to its file do not show | POSIX and mmap(2) leave open whether a private mapping sees later writes, but Linux does show them. Mapping libraries as other files took 1.8 to 2.4 times as long, and was not kept |
 | K36 | Calls that pretend, though "none pretends": `ioprio_set` and tuning `setsockopt`s are only remembered | `mlock`, `mlockall` and lowered IPC limits are fixed (ak11), and so are `brk` and `mremap` (be4). No bug, by reading: `membarrier` neither offers nor accepts its rseq command; mounts say `noatime`; advice, priorities and tuning have no disk or network to act on; volumes do share one pool. Not tried: `vmsplice` |
-| K37 | Status flags on a job's streams and a mode set on stdin succeed and do not reach the host | Mode and times of stdin fixed: `TestTheModeAndTimesOfStdinReachTheHost`. Status flags: not tried, in test/open. Urgent data: not tried |
+| K37 | Status flags on a job's streams and a mode set on stdin succeed and do not reach the host | Fixed: `TestTheModeAndTimesOfStdinReachTheHost`, `TestStatusFlagsReachTheHost`, `TestUrgentDataCrossesTheGateway`. Flags that other programs set do not reach the job |
 | K38 | `rookery riscv64` inherits no blocked signal and few ignored ones, and drops most descriptors above 2 | Pipes and sockets above 2 fixed: `TestAnInheritedPipeIsTheHostsOwn` (sockets look like pipes; a FIFO by name, so make 4.4's default jobserver, still does not connect). Signal actions and masks fixed, as ak12: `TestWhatIsInherited` |
 | K39 | With a shard blocked, the time of `/tmp` can be 10 ms early | No bug: Linux dates files as coarsely |
 | K40 | With mounts, 2 of 3,000 random sequences give another `rename` error than Linux, and `IN_UNMOUNT` can come late | Fixed, ak10: `rename_finds_a_loop_before_a_mount_point`, `watchers_have_heard_when_umount_returns` |
 | K41 | Memory is sequentially consistent, so a missing fence passes here and fails on hardware | No bug: weak memory would be a new feature |
-| K42 | Kernels are not hardened against an altered client, a user's too, and one false number in a frame can halt a kernel or crash an instance | Fixed, in the simulator: `TestAnAlteredClientHarmsNobodyElse`, `TestAUsersFalseFramesHaltNoKernel`. The hosts' RPCs were not fuzzed |
+| K42 | Kernels are not hardened against an altered client, a user's too, and one false number in a frame can halt a kernel or crash an instance | Fixed, in the simulator: `TestAnAlteredClientHarmsNobodyElse`, `TestAUsersFalseFramesHaltNoKernel`. The hosts' RPCs refuse numbers that are out of range: `TestAHostRefusesFalseNumbers`. Proposed decrees were not fuzzed |
 | K43 | Any user's job can be root, and read, change or plant files in `/tmp`, `/root`, `/dev/shm` and every volume | No bug: isolating users would be a new feature |
 | K44 | A restored backup brings revoked keys back | Fixed, with az2 and az7. `TestARevokedKeyStaysRevoked`. After a restore, a key still gets in while every host with the record is silent |
 | K45 | A revoked user keeps the store and `status` of a host that reaches no kernel, and no revoke can begin while the registrar is blocked | Fixed. `TestARevokedKeyOpensNoHostThatIsCutOff`, `TestARevokeEndsConnectionsWhileTheRegistrarIsBlocked` (which makes the revoke's first step, and blocks no kernel) |
@@ -82,7 +82,7 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 | K74 | A client that has seen more than a restored chip holds loses its job | No bug: a restore gives up that history, and the client ends with 125 |
 | K75 | The host can start a program that a job has open for writing, and the job then ends with 125 | Not tried. In test/open |
 | K76 | `readlink` of `/proc/PID/fd/N` fails with ENOMEM after many renames of links, or 4,096 removed directories | Reproduced beside Linux; no fix was tried. It is an error, not a wrong name. Now in test/open |
-| K77 | A take-over on an overloaded host can make `sched_setaffinity` fail with EAGAIN | No bug, by reading: P9 allows EAGAIN, and the thread stays whole. To wait for good would tie a caller to a blocked kernel |
+| K77 | A take-over on an overloaded host can make `sched_setaffinity` fail with EAGAIN | Fixed: it waits, and takes signals. See journal/bugs/di2 |
 | K78 | Half of the hosts with wrong clocks move the date, and after it is set back the clock stands or runs slow | No bug: P25 is for one host of three, and P22 holds |
 | K79 | `TestWhatOutlivesProcessesCannotFillTheDisk/attributes` failed in the last full run, and not in 38 more tries | See K52 |
 | K80 | CI refused `TestPromisesOnHosts/4/slow-processor` once | Not reproduced: five runs at once on three cores passed, in 115 s each (six more were ended by a limit of 110 s, with no verdict). A failed check now keeps its evidence, with all hosts' logs, and the test prints them |
@@ -104,7 +104,7 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 | K96 | The kills at every step of a lodging run in the simulator only, no longer on real processes | The scene is played on real processes again. It passed 20 runs of 20 |
 | K97 | `tst-thread-affinity-pthread2`, `clock_gettime04`, `shm_open_23-1` and Go's `TestTimeVDSO` fail now and then, on crowded hosts | Not tried |
 | K98 | The last fixes had no second reader, and some checks were not run | Not tried |
-| K99 | Two of 13,000 simulated runs left a grant behind, and one run with mapped files had not ended after 90 s | Not tried: its programs and seeds are lost, and earlier searches found nothing |
+| K99 | Two of 13,000 simulated runs left a grant behind, and one run with mapped files had not ended after 90 s | Tried, and did not repeat: 5,000 simulated and 400 real runs of a new random guest, which is now a test, and 293,300 new seeds of five others. See journal/bugs/x5 |
 | K100 | A crash while a chip's link in the store is remade hides the chip from `image prune` until its next `up` or job | Fixed: the link is renamed over the file. `TestAFollowedLinkIsRemadeInOneStep`. Not shown on the real programs |
 | K101 | An import that removes a damaged store file can race with another that has just mended it | Fixed, with three more readers that had the same race. `TestNoNameIsTakenAwayWhileAnImportGivesNames`, `TestAFileThatIsMendedWhileItIsSentStays`. bt5 was a case that it had left |
 
