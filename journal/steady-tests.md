@@ -1,0 +1,59 @@
+# Steady tests
+
+Three full runs in four had failed, each for another test, and each by chance. About 620 tests start real chips, so for 98% of runs to pass each may fail once in 30,000.
+Running the suite cannot show that. Of 15 earlier chance failures, 11 were bugs of the product, so to isolate the tests and do no more would only hide bugs.
+So there are two tools: a gate that is quiet, and a hunt that is not. No test's limits, timing, workload or seeds were changed.
+
+## What was wrong with the lanes
+The shell's lanes ([the-time-of-the-tests.md](the-time-of-the-tests.md)) were made for speed.
+- Tests were dealt by their place in a list, so one new test gave 550 others new neighbours.
+- Simulations ran beneath the chips, at a load of up to 170. Instances read the whole host's load.
+- All shared pids, which wrapped in 9 to 23 s, and ports, `/var/tmp` and the user's store.
+
+## The runner
+| question | chosen | what lost, and why |
+|---|---|---|
+| Where simulations run | in a stage of their own, before the chips, on all cores | Some cores for them beside the chips. Their seeds go by `runtime.NumCPU`, so that would have dropped seeds in silence |
+| Which tests get a process | each of every package in real time | Only those of `./test`: the 66 of upgrades start chips too, and one rule is simpler |
+| How a test declares its cores | a line in one file, and a test that each line names a test | A comment above each test cannot go stale, but nobody could see the whole plan |
+| The order | the widest first, and then the longest | The longest first leaves cores idle while a wide test waits for enough of them |
+| The network | none, but for the tests that fetch and build for the others | The host's for each test that downloads: those would share ports again |
+| Without root | no namespaces, but still a process, cores and `TMPDIR`, and a keeper that ends what is left | User namespaces. Tests of owners and of nested namespaces would then test another host than the user's |
+| How a box ends | its keeper reads a pipe from the runner | The parent's death signal, which belongs to a thread, and gives no chance to end orphans |
+| How a hunt stalls a process | ptrace, from a process that then exits | SIGSTOP, which parents see, and whose SIGCONT wakes what the test has frozen on purpose. A control group's freezer changes the host's groups |
+| The output of a test | a file, turned into events afterwards | A pipe, which a daemon that is left can hold open |
+
+## The runs
+All were on ten cores or fewer of a host that other work kept at a load of 200 to 330, with tasks waiting for the disk 40% of the time. Their times are two or three times too long.
+
+| run | outcome |
+|---|---|
+| 1. `only -in test`, stopped after its first test | `TestWorkloads` failed in two subtests, which download qemu 10. That is now fetched first |
+| 2. `hunt -runs 1 -with dawdle`, all but `TestWorkloads`, as root in a new Debian 12 (`--variant=minbase`) with only Go and the packages of test.sh | 11 of 1,359 tests failed: see below. None missed a program. It took 13,900 s of CPU |
+| 3. Slurm's four tests, once mended | passed |
+| 4. `./test.sh` without root in that Debian, on eight cores | stopped after 12 minutes, in the simulations, for want of time. The image, the linters and the planted bugs had passed. Its 6 failures were the 5 tests that it interrupted, and the run itself |
+| 5. The stand-in's test alone, in three hunts | 97 runs of 103 passed. Five were interrupted, and one met `go tool test2json` (below) |
+| 6. `only`, without root on two cores: some tests of `./test`, and the runner's own | 87 passed, and 13 skipped with "needs root" |
+| 7. `hunt -race -runs 1`, the packages in real time but upgrades | all 605 passed |
+| 8. `hunt -runs 1 -with stall -crowd 5 -patience 150s`, 171 tests of hosts and faults | 2 failed. One was [a bug](bugs/failed-save-cuts-the-output.md). `TestOneOfFiveHostsCannotMoveTheClock` was still at work when the shorter patience ended its hosts, and passed with the usual one |
+| 9. `./test.sh quick`, on six cores | 4,102 passed in 324 s |
+| 10. `hunt -runs 1 -with stall -crowd 4`, 486 other tests of `./test` | 1 failed, and 1 had not ended: see [what is left](#what-is-left). Tests that have more than two cores, or take long, have not been stalled |
+
+| failure in run 2 | cause | what was done |
+|---|---|---|
+| Slurm, 4 tests | the runner's. With no address but 127.0.0.1, glibc resolves no IPv4 name for a caller that gives `AI_ADDRCONFIG` | the loopback gets a second address |
+| 3 tests, "cannot assign requested address" | the hunt's. They hold more than 400 connections on purpose | they declare `many-ports` |
+| `TestAKillAtEveryStepLosesNothing` | the test's, and it could have failed the gate. It took one upgrade's 53 steps for every upgrade's. Each name in the state folder is a step, and `files` appears about 2 s after `up` | an upgrade with fewer steps is killed at its last |
+| `TestOpenBugs`, 5 scripts | each imports the image into a store of its own, and met its 90 s on the crowded disk. Others took 85 to 90 s at that time | it has the whole host |
+| `TestManyHosts` | an upgrade met its 4 minutes, on two cores that it shared with two other tests. The test takes 480 s of CPU | it has eight cores, as it had in a lane |
+| `TestAStandInWithNoDiskKeepsToItsMemory` | **not explained.** A stand-in had no room for kernel 2. Its own instance was restarted and answered, but the kernel still waited for memory when the script's 150 s were over | the script now prints the instances' logs and the status. 600 seeds of that scene in the simulator, with pauses, all ended with the kernel at home |
+
+`TestALockAndItsWaiterOutlastLostServers` had failed in an earlier trial of namespaces. In a pid namespace, `/proc/locks` leaves out a lock whose taker has died, and the chip's next server holds just such a one. The test now also reads `/proc/*/fdinfo`.
+
+**Wrong guesses.** That two cores suit nearly all tests: 32 more took over 40 s of CPU, and now have four or eight. That only the sources of Lua and zlib are downloaded.
+That `go tool test2json` is a program of Go's: it is built on demand, and failed once when Go's cache was emptied under it. A run now builds its own.
+
+## What is left
+- **`TestAHeapIsNotTakenForSwollenFiles`** got ENOSPC for an overwrite, in 2 of 11 runs with stalls and in none of 11 that dawdled. The guess is that a seat which lags keeps old chunks, and that the leader refuses where it could wait. That was not checked.
+- **`TestAHeldUpClientSaysWhyAndCanBeLeft`** had used 8 s of CPU in 191 s with stalls, when its hunt was stopped. It may hang.
+- **The stand-in** of run 2.
