@@ -187,8 +187,10 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 	job.Stdout, job.Stderr = os.Stdout, os.Stderr
 	job.OneOutput = sameFile(os.Stdout, os.Stderr)
 	job.Closed = self.Inherited().Closed
+	job.Say = sayLine
 	if term.IsTerminal(int(os.Stderr.Fd())) {
-		job.Crashed = func(c debug.Crash) { say("%v\r", c) } // the terminal may be raw
+		job.Say = func(text string) { say("%s\r", text) } // the terminal may be raw
+		job.Crashed = func(c debug.Crash) { say("%v\r", c) }
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
 	continued := make(chan os.Signal, 1)

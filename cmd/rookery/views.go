@@ -41,7 +41,11 @@ func logsCommand() *cobra.Command {
 			say("the job waits for a folder that is out of reach: `rookery attach` on its machine brings it back")
 			return
 		}
-		say("the job has written all that the chip keeps, or must sync or lock its output, and waits for `rookery attach`")
+		if m.Full {
+			say("the job has written all that the chip keeps, and waits for `rookery attach`")
+			return
+		}
+		say("the job must look at the file that is its stdin, or sync or lock a stream, and waits for `rookery attach`")
 	}
 	// Off, as in Docker, because the command then lasts as long as the job. It gains no speed. See journal/views.md.
 	cmd.Flags().BoolVarP(&log.Follow, "follow", "f", false, "go on until the job has ended")

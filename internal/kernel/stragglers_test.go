@@ -142,6 +142,8 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 		"sleeping after a signal":     {job: message.Start{Args: []string{"sleeper", "trap"}}, heard: interrupt, within: 6 * time.Second, status: message.Failure, note: "holds its output"},
 		"waking often after a signal": {job: message.Start{Args: []string{"ticker", "trap"}}, heard: interrupt, within: 30 * time.Second, status: message.Failure, note: "holds its output"},
 		"with a log":                  {job: guest.withFolder(message.Start{Args: []string{"log"}}), within: 4 * time.Second, note: "open for writing"},
+		"sleeping, with a log":        {job: guest.withFolder(message.Start{Args: []string{"log of a sleeper"}}), within: 4 * time.Second, status: message.Failure, note: "open for writing"},
+		"waking often, with a log":    {job: guest.withFolder(message.Start{Args: []string{"log of a ticker"}}), within: 30 * time.Second, status: message.Failure, note: "open for writing"},
 		"at a signal":                 {job: message.Start{Args: []string{"ticker"}}, heard: interrupt, within: 4 * time.Second, status: 128 + 15, note: "holds its output"},
 		"at the timeout":              {job: message.Start{Args: []string{"ticker"}, Timeout: int64(2 * time.Second)}, within: 4 * time.Second, status: message.TimedOut},
 	} {
@@ -155,6 +157,37 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyALongWaitNamesItsProcess(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/stragglers.c")
+	for how, want := range map[string]int{"much later": 1, "restless": 1, "late": 0, "server": 0} {
+		eachSeed(t, 1, func(seed uint64) error {
+			var told []message.AwaitsHolders
+			_, err := straggle(guest, seed, message.Start{Args: []string{how}}, func(_ *sim.Chip, _ *sim.Client, m any) {
+				if m, is := m.(message.AwaitsHolders); is {
+					told = append(told, m)
+				}
+			})
+			if err == nil && (len(told) != want || want > 0 && (len(told[0].First) != 1 || told[0].First[0].Name != "guest")) {
+				return fmt.Errorf("%s: the client was told %+v", how, told)
+			}
+			return err
+		})
+	}
+}
+
+func TestAKillEndsAWaitForTheClientAtOnce(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/stragglers.c")
+	eachSeed(t, 2, func(seed uint64) error {
+		e, err := straggle(guest, seed, guest.withFolder(message.Start{Args: []string{"killed"}}), nil)
+		if err == nil && (e.status != 0 || e.took > 4*time.Second) {
+			return fmt.Errorf("the job gave %+v", e)
+		}
+		return err
+	})
 }
 
 func TestAHalfMadeFileKeepsItsTime(t *testing.T) {

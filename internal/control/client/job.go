@@ -114,6 +114,8 @@ type Job struct {
 	Prepared func(job *Job, terminal bool)
 	// Waiting, if set, is called when something begins that may take long, and its result when that ends.
 	Waiting func(what string) (done func())
+	// Say, if set, is given a line that cannot wait for the job's end.
+	Say func(text string)
 
 	// folderNumber, once Dir's own path has been found taken, tells it from all other folders.
 	folderNumber string

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -65,23 +66,24 @@ type session struct {
 	greeted   bool // Attached has come at least once
 	resuming  bool // the link has expired, and Attached has not come on another
 
-	input     *input
-	inputFile *inputFile // or nil
-	inputPipe *inputPipe // or nil
-	outputs   [message.Streams]*output
-	flags     [message.Streams]sharedFlags
-	broken    chan struct{} // is nudged when an output fails, if that ends the session
-	received  [message.Streams]int64
-	sums      [message.Streams]message.Sum
-	layer     *layer   // nil until its first change comes
-	owed      int      // credit for those changes
-	lastWords []string // the notes of Done
-	copied    func()   // ends the sign of progress
-	waited    func()   // likewise, while the job waits for memory or for its last processes
-	debugger  *debugger
-	network   *network        // or nil
-	end       *message.Exited // as the kernel has told it
-	result    Result
+	input       *input
+	inputFile   *inputFile // or nil
+	inputPipe   *inputPipe // or nil
+	outputs     [message.Streams]*output
+	flags       [message.Streams]sharedFlags
+	broken      chan struct{} // is nudged when an output fails, if that ends the session
+	received    [message.Streams]int64
+	sums        [message.Streams]message.Sum
+	layer       *layer   // nil until its first change comes
+	owed        int      // credit for those changes
+	lastWords   []string // the notes of Done
+	copied      func()   // ends the sign of progress
+	waited      func()   // likewise, while the job waits for memory or for its last processes
+	toldHolders bool     // a link that is made anew brings that news again
+	debugger    *debugger
+	network     *network        // or nil
+	end         *message.Exited // as the kernel has told it
+	result      Result
 
 	exited       bool
 	overdue      bool // the timeout has passed by this host's clock
@@ -442,6 +444,8 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.showWait(bool(m), "waiting for other jobs to give up memory")
 	case message.Lingers:
 		s.showWait(true, "waiting for the processes that the job has left; Ctrl-C ends that")
+	case message.AwaitsHolders:
+		s.tellOfHolders(m)
 	case message.Signalled:
 		if s.undelivered--; s.undelivered == 0 {
 			s.ending = 0
@@ -479,6 +483,22 @@ func (s *session) handle(ctx context.Context, m any) error {
 		return fmt.Errorf("the kernel sent an unexpected %T", m)
 	}
 	return nil
+}
+
+func (s *session) tellOfHolders(m message.AwaitsHolders) {
+	if s.job.Say == nil || s.toldHolders {
+		return
+	}
+	s.toldHolders = true
+	var names []string
+	for _, h := range m.First {
+		names = append(names, fmt.Sprintf("%q (pid %d)", h.Name, h.PID))
+	}
+	if m.More > 0 {
+		names = append(names, fmt.Sprintf("and %d more", m.More))
+	}
+	s.job.Say("the job's first process has ended, and the job waits for what still holds its output: " + strings.Join(names, ", ") +
+		"; a server should get `>/dev/null 2>&1`")
 }
 
 func (s *session) showWait(waits bool, what string) {

@@ -238,3 +238,10 @@ func (tb *Table) leave(t *node.Task, all bool) error {
 	}
 	return nil
 }
+
+// HasAny reports whether a descriptor that this kernel knows of is one of these. Away from the table's home it may miss some.
+func (tb *Table) HasAny(sought []Cap) bool {
+	return slices.ContainsFunc(tb.slots, func(s slot) bool {
+		return slices.ContainsFunc(sought, func(c Cap) bool { return c.Home == s.cap.Home && c.Serial == s.cap.Serial })
+	})
+}

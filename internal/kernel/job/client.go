@@ -26,6 +26,7 @@ type client struct {
 
 	toldQueued        bool
 	toldLingers       bool
+	toldHolders       bool
 	greeted, toldExit bool
 	sending           sending
 	gate              *inputGate // or nil
@@ -136,6 +137,10 @@ func (c *client) step(t *node.Task) error {
 		if !c.toldLingers && j.lingering.isLong() {
 			c.toldLingers = true
 			n.TellClient(c.peer, message.Lingers{})
+		}
+		if l := &j.lingering; !c.toldHolders && l.awaited != nil && !l.over {
+			c.toldHolders = true
+			n.TellClient(c.peer, *l.awaited)
 		}
 		if tr := j.streams.transcript; j.stage <= draining || j.unsettled && !c.request.Peek || tr.behind(message.Stdout) || tr.behind(message.Stderr) {
 			return node.ErrWait

@@ -15,13 +15,13 @@ type grace struct{ endsAt int64 }
 
 func (g *grace) begin(t *node.Task) { g.endsAt = cmp.Or(g.endsAt, t.Node.Now()+clientGrace) }
 
-// isSpent reports whether the call must now let the signal in. If not, the task is woken when it must.
+// isSpent reports whether the call must now let the signal in, as it does at once for one that is fatal. If not, the task is woken when it must.
 func (g *grace) isSpent(t *node.Task) bool {
 	if !t.Interrupted() {
 		return false
 	}
 	g.begin(t)
-	if t.Node.Now() >= g.endsAt {
+	if t.Killed() || t.Node.Now() >= g.endsAt {
 		return true
 	}
 	_ = t.WakeAt(g.endsAt)

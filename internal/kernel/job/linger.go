@@ -1,6 +1,9 @@
 package job
 
 import (
+	"cmp"
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
@@ -10,19 +13,15 @@ import (
 
 // A job's first process often ends before the last stage of its pipeline has, as after `exec > >(tee log)`. So the job
 // lasts while any of its processes holds its output, or has a file open for writing in a folder of the host's, or in a root that is to be saved.
-// As the reader of a pipe does on Linux, it waits however long they take. But an idle server must not hold it for ever.
+// As the reader of a pipe does on Linux, it waits for the output however long that takes. On Linux nobody waits for the others,
+// and an idle server must not hold a job for ever, so for those there is a patience.
 //
-// Invariant: the wait ends only when none of them can do anything more until somebody outside the job calls on it, or when the user
-// has asked for the end, or where a dozer's caller would not have waited on Linux. The user is told. No wait for a kernel or for the
-// reader of the output counts against them.
-const (
-	// idlePatience is for processes that neither run, nor have a time to wake at, nor wait for stdin.
-	idlePatience = node.Second
-	// dozingPatience is for those that do only the latter two, where nobody awaits them.
-	dozingPatience = 10 * node.Second
-	// The pause between two looks doubles, so that a short wait is not made long.
-	leastPause, mostPause = node.Millisecond, 100 * node.Millisecond
-)
+// Invariant: the wait for an output ends only when none of the processes can do anything more until somebody outside the job calls on it,
+// or when the user has asked for the end, or where the caller would not have waited on Linux. Whenever a patience runs out,
+// the user is told: of what may be lost, or of the processes for which the job still waits.
+
+// The pause between two looks doubles, so that a short wait is not made long.
+const leastPause, mostPause = node.Millisecond, 100 * node.Millisecond
 
 // A lookout takes one census of a job after another.
 type lookout struct {
@@ -65,9 +64,12 @@ func (l *lookout) rest(n *node.Node) {
 type lingering struct {
 	lookout
 	// held says that the output was open when the census began. If it was not, the census finds any file that has taken its place.
-	held        bool
-	written     int64 // of the output, at the last look
-	dozed, idle int64
+	held    bool
+	written int64 // of the output, at the last look
+	// patience ends the wait, and is spared where that has no limit. silence never is: once that is out, the user is told.
+	patience, silence patience
+	// awaited is then what the user is told.
+	awaited *message.AwaitsHolders
 	// cutBy is a signal by which the user has asked for the wait to end.
 	cutBy abi.Signal
 	over  bool
@@ -91,7 +93,11 @@ func (l *lingering) step(t *node.Task, j *job) error {
 			}
 			l.held = open
 		}
-		now, before, err := l.look(t, j, false)
+		next := proc.Census{Job: j.root.Job, Volumes: j.keptVolumes()}
+		if l.silence.isOut() && l.awaited == nil {
+			next.Sought = j.streams.outputs[:]
+		}
+		now, before, err := l.count(t, next)
 		if err != nil {
 			return err
 		}
@@ -113,22 +119,39 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	written := j.streams.transcript.written()
 	stalled := j.streams.stalled(n)
 	ran := now.Instructions != before.Instructions
-	working, awaited := now.Busy > 0 || now.Travelling(), j.awaitsDozers()
+	working := now.Busy > 0 || now.Travelling()
 	unfinished := ran || working || now.Soonest != machine.Never || j.streams.awaitInput()
+	did := slept
 	switch {
-	case working, stalled && (ran || written == l.written), unfinished && awaited:
-		l.idle = 0
-	case ran || now.Soonest <= dozingPatience-l.dozed:
-		l.idle, l.dozed = 0, l.dozed+l.pause
+	case stalled && written == l.written, working && !ran:
+		did = heldUp
+	case ran && (working || stalled):
+		did = worked
+	case ran:
+		did = dozed
+	}
+	l.silence.spend(l.pause, did, now.Soonest)
+	byShell := j.streams.hadJobControl(n)
+	switch holds := j.streams.stderr.isOpen() || j.streams.stdout.isOpen() && !byShell; {
+	case holds && unfinished && j.awaitsDozers():
+		l.patience = patience{}
+	case holds && did == worked:
+		l.patience.idle = 0
+	case byShell && !holds && !now.Writing && did != heldUp: // a shell's `exit` waits for none of its background jobs
+		l.patience.idle += l.pause
 	default:
-		l.idle += l.pause
+		l.patience.spend(l.pause, did, now.Soonest)
 	}
 	wasLong := l.isLong()
 	if l.written, l.waited = written, l.waited+l.pause; l.isLong() != wasLong {
 		j.changed.WakeAll()
 	}
 	l.rest(n)
-	if l.dozed < dozingPatience && l.idle < idlePatience && (l.cutBy == 0 || gone) {
+	if !l.patience.isOut() && (l.cutBy == 0 || gone) {
+		if unfinished && len(now.Found) > 0 && j.streams.isOpen() {
+			l.awaited = nameHolders(now.Found)
+			j.changed.WakeAll()
+		}
 		return
 	}
 	l.end(j, gone)
@@ -153,10 +176,25 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	switch {
 	case l.cutBy != 0:
 		j.cutShort(l.cutBy)
-	case !gone && unfinished && j.exited.Status() == 0:
+	case !gone && unfinished && !byShell && j.exited.Status() == 0:
 		j.exited.Code = message.Failure
-		j.notes.add("that process may not have finished, so the job has failed")
+		j.notes.add("that process may not have finished, so the job has failed: `wait` for it, or if it is a server, let it write only to /tmp or /dev/null")
 	}
+}
+
+// nameHolders names those that have the job's own descriptors. If none has, one of the others has opened the output anew.
+func nameHolders(found []proc.Found) *message.AwaitsHolders {
+	const mostNamed = 4
+	if slices.ContainsFunc(found, func(f proc.Found) bool { return f.Holds }) {
+		found = slices.DeleteFunc(found, func(f proc.Found) bool { return !f.Holds })
+	}
+	slices.SortStableFunc(found, func(a, b proc.Found) int { return cmp.Compare(a.PID, b.PID) })
+	found = slices.CompactFunc(found, func(a, b proc.Found) bool { return a.PID == b.PID })
+	m := &message.AwaitsHolders{More: max(0, len(found)-mostNamed)}
+	for _, f := range found[:len(found)-m.More] {
+		m.First = append(m.First, message.Holder{PID: int(f.PID), Name: f.Name})
+	}
+	return m
 }
 
 // awaitsDozers reports whether the job waits for processes that sleep until a time, or for stdin. An emulator's processes end with it, and

@@ -128,7 +128,7 @@ func (j *job) wantClient() {
 }
 
 func (j *job) isBlocked(n *node.Node) bool {
-	return j.client == nil && (j.streams.transcript.room(n, message.Stdout) < j.streams.leastRoom() || j.streams.wantClient)
+	return j.client == nil && (j.streams.isFull(n) || j.streams.wantClient)
 }
 
 // Count returns how many jobs a kernel anchors, and how many of those have ended. It changes nothing.

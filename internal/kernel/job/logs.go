@@ -77,7 +77,7 @@ func (f *follower) step(t *node.Task) error {
 	case f.follows && j.stage <= draining:
 		if j.isBlocked(t.Node) && !f.toldBlocked {
 			f.toldBlocked = true
-			t.Node.TellClient(f.peer, message.LogBlocked{})
+			t.Node.TellClient(f.peer, message.LogBlocked{Full: j.streams.isFull(t.Node)})
 		}
 		if fs.WatchAwaited(t, j.folders) && !f.toldOfServer {
 			f.toldOfServer = true

@@ -22,7 +22,9 @@ type streams struct {
 	file           *inputFile // through which guests read stdin, or nil
 	stdout, stderr *output
 	transcript     *transcript
-	// wantClient says that an fsync or a lock has waited for a client since the last one left.
+	// outputs are what the first process began with as descriptors 1 and 2.
+	outputs [2]caps.Cap
+	// wantClient says that an fsync, a lock or a look at stdin's file has waited for a client since the last one left.
 	wantClient bool
 
 	master           *caps.Ticket
@@ -94,6 +96,11 @@ func (s *streams) awaitInput() bool {
 	return s.keyboard == nil && more && !s.stdin.closed && s.stdin.activity.Awaited()
 }
 
+// isFull reports whether a writer may have to wait for room in the transcript.
+func (s *streams) isFull(n *node.Node) bool {
+	return s.transcript.room(n, message.Stdout) < s.leastRoom()
+}
+
 // leastRoom is the room in the transcript below which a writer may have to wait.
 func (s *streams) leastRoom() int {
 	if s.screen != nil {
@@ -114,7 +121,9 @@ func (s *streams) open(n *node.Node, j *job) (tickets [3]caps.Ticket, tty node.N
 		each.hostFlags = hostFlags{job: j, descriptor: number}
 	}
 	if start.Terminal == nil {
-		return s.openApart(n, j), tty, nil
+		tickets = s.openApart(n, j)
+		s.outputs = [2]caps.Cap{tickets[1].Cap, tickets[2].Cap}
+		return tickets, tty, nil
 	}
 	pair, err := terminal.NewPair(n, winsize(*start.Terminal), start.TerminalModes, s.stdin.stat.UID)
 	if err != nil {
@@ -122,6 +131,7 @@ func (s *streams) open(n *node.Node, j *job) (tickets [3]caps.Ticket, tty node.N
 	}
 	slave, _ := caps.Find(n, pair.Slave.Cap)
 	tickets = [3]caps.Ticket{pair.Slave, slave.Share(), s.openStderr(n, j, pair.Slave, start.StderrApart)}
+	s.outputs = [2]caps.Cap{tickets[1].Cap, tickets[2].Cap}
 	s.master, s.stdout.screened = &pair.Master, true
 	s.keyboard = n.Spawn(&keyboard{stdin: s.stdin, master: pair.Master.Cap})
 	s.screen = n.Spawn(&screen{stdout: s.stdout, master: pair.Master.Cap})
@@ -216,6 +226,11 @@ func (s *streams) end(n *node.Node, m message.End) {
 
 // isOpen reports whether any process can still write to the job's output.
 func (s *streams) isOpen() bool { return s.stdout.isOpen() || s.stderr.isOpen() }
+
+// hadJobControl reports whether the job has a terminal on which an interactive shell has run.
+func (s *streams) hadJobControl(n *node.Node) bool {
+	return s.master != nil && terminal.HadJobControl(n, s.master.Cap)
+}
 
 // awaitClose is isOpen, and has the task woken when that changes.
 func (s *streams) awaitClose(t *node.Task) (open bool) {

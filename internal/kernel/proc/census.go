@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
@@ -38,6 +39,8 @@ type Census struct {
 	Volumes []node.Name
 	// Hold keeps the job's threads from their next instruction, until a Census without it. They still take signals, and can die.
 	Hold bool
+	// Sought, unless it is empty, asks for Found.
+	Sought []caps.Cap
 
 	Presence
 	// Soonest is how long it is until a time for which one of the sleepers waits, or a timer is set; or machine.Never.
@@ -48,8 +51,18 @@ type Census struct {
 	Groups []PID
 	// Written has, under a hold, the inodes of the volumes' files that are open for writing, and may have others.
 	Written []node.Name
+	// Found has the processes, once for each kernel on which they have a thread.
+	Found []Found
 
 	tour tour
+}
+
+// Found is a process that a Census has met.
+type Found struct {
+	PID  PID
+	Name string
+	// Holds says that its descriptors on that kernel have one of the sought capabilities.
+	Holds bool
 }
 
 // Step returns ErrWait or nil.
@@ -57,7 +70,7 @@ func (c *Census) Step(t *node.Task) error {
 	if !c.tour.begun() {
 		c.Soonest, c.Least = machine.Never, MaxPID
 	}
-	visit := func() node.Request { return &headcount{Job: c.Job, Volumes: c.Volumes, Hold: c.Hold} }
+	visit := func() node.Request { return &headcount{Job: c.Job, Volumes: c.Volumes, Hold: c.Hold, Sought: c.Sought} }
 	return c.tour.step(t, visit, func(answer any) node.Set {
 		h := answer.(heads)
 		c.Presence = Presence{
@@ -65,6 +78,7 @@ func (c *Census) Step(t *node.Task) error {
 		}
 		c.Soonest, c.Least = min(c.Soonest, h.Soonest), min(c.Least, h.Least)
 		c.Groups, c.Written = append(c.Groups, h.Groups...), append(c.Written, h.Written...)
+		c.Found = append(c.Found, h.Found...)
 		return h.Sent
 	})
 }
@@ -76,6 +90,7 @@ type heads struct {
 	Least   PID
 	Groups  []PID
 	Written []node.Name
+	Found   []Found
 	Sent    node.Set
 }
 
@@ -84,6 +99,7 @@ type headcount struct {
 	Job     node.Name
 	Volumes []node.Name
 	Hold    bool
+	Sought  []caps.Cap
 
 	found  heads
 	checks node.Round
@@ -127,6 +143,9 @@ func (r *headcount) count(task *node.Task) {
 		}
 		if a := p.attributes; a != nil && !slices.Contains(r.found.Groups, a.Group) {
 			r.found.Groups = append(r.found.Groups, a.Group)
+		}
+		if len(r.Sought) > 0 && len(p.threads) > 0 {
+			r.found.Found = append(r.found.Found, Found{p.PID, p.threads[0].Name, p.Files != nil && p.Files.HasAny(r.Sought)})
 		}
 		if p.alarm != nil {
 			r.found.Soonest = min(r.found.Soonest, p.alarm.UntilAlarm())

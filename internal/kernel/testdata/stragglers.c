@@ -56,7 +56,7 @@ static void child(int ready, int input) {
 		if (is("making for long")) exit(sleep(20));
 		for (;;) usleep(200000);
 	}
-	int file = is("file") || is("log") ? open("log", O_WRONLY | O_CREAT, 0644) : -1;
+	int file = is("file") || strncmp(what, "log", 3) == 0 ? open("log", O_WRONLY | O_CREAT, 0644) : -1;
 	if (file >= 0 || is("mover")) close_output();
 	close(ready);
 	if (is("tee"))
@@ -64,6 +64,10 @@ static void child(int ready, int input) {
 	if (is("late") || is("file")) {
 		sleep(3);
 		say(file >= 0 ? file : 1, "late", 4);
+	}
+	if (is("killed")) { // its client never answers, so the change of a name waits
+		say(1, "x", 1);
+		mkdir("made", 0777);
 	}
 	if (is("much later")) say_late(sleep(45));
 	for (int i = 0; is("restless"); i++)
@@ -81,8 +85,8 @@ static void child(int ready, int input) {
 	}
 	if (is("server") || is("log")) pause();
 	if (is("reader") && read(0, block, 1) > 0) say_late(0);
-	if (is("sleeper")) sleep(100000);
-	while (is("ticker")) usleep(200000);
+	if (is("sleeper") || is("log of a sleeper")) sleep(100000);
+	while (is("ticker") || is("log of a ticker")) usleep(200000);
 	while (is("mover") && rename("a/f", "z/y/f") == 0 && rename("z/y/f", "a/f") == 0) {
 	}
 	exit(0);
@@ -100,7 +104,8 @@ int main(int argc, char **argv) {
 	run_on(0);
 	int ready[2], data[2];
 	if (pipe(ready) != 0 || pipe(data) != 0) return 1;
-	if (fork() == 0) {
+	pid_t first = fork();
+	if (first == 0) {
 		close(data[1]);
 		if (is("tee") && fork() != 0) { // the first process cannot end while a child of its own is on a paused kernel
 			close(ready[1]);
@@ -113,6 +118,12 @@ int main(int argc, char **argv) {
 	if (argc > 2 && strcmp(argv[2], "trap") == 0) {
 		signal(SIGTERM, say_late);
 		pause();
+	}
+	if (is("killed")) {
+		int status;
+		sleep(1);
+		kill(first, SIGKILL);
+		return wait(&status) != first || !WIFSIGNALED(status);
 	}
 	if (is("mover")) usleep(20000);
 	if (making && !is("making behind") && !is("making for long")) pause();

@@ -110,7 +110,7 @@ func (op *Control) changeSession(t *node.Task, tty *terminal) error {
 	case op.Session != tty.session:
 		return abi.EPERM
 	default:
-		tty.foreground = op.Number
+		tty.foreground, tty.jobControl = op.Number, true
 	}
 	return nil
 }

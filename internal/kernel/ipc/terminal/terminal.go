@@ -68,6 +68,8 @@ type terminal struct {
 	// lent says that it is a job's, and stands for the user's own. There the shell leads the session and outlives the job. So the
 	// end of the job's first process does not hang its own group up, and a process that outlives the job does not fail for writing to it.
 	lent bool
+	// jobControl says that a process has ever chosen its foreground, as an interactive shell does.
+	jobControl bool
 	// leaderless is the session of a lent terminal, once its leader has ended. It still finds the terminal as /dev/tty.
 	leaderless int32
 
@@ -188,6 +190,12 @@ func IsIdle(t *node.Task, pairsMaster caps.Cap) bool {
 		tty.activity.Report(t, 0)
 	}
 	return idle
+}
+
+// HadJobControl reports whether a process has ever chosen the foreground of a Pair that is homed on n.
+func HadJobControl(n *node.Node, pairsMaster caps.Cap) bool {
+	d, err := caps.Find(n, pairsMaster)
+	return err == nil && d.File().(*master).tty.jobControl
 }
 
 // Assign gives a terminal that is homed on n to a new session.

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}, AwaitsMemory(false), Lingers{})
+	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}, AwaitsMemory(false), Lingers{}, AwaitsHolders{})
 }
 
 // What a kernel keeps for clients that are not there. At a bound the writer waits, or the new job is refused.
@@ -137,6 +137,18 @@ type AwaitsMemory bool
 
 // Lingers tells a client that its job has waited for some seconds for the processes that the first has left.
 type Lingers struct{}
+
+// AwaitsHolders tells a client, once, that its job has waited long for the processes that hold its output, and goes on waiting.
+type AwaitsHolders struct {
+	First []Holder
+	More  int
+}
+
+// A Holder is one of those.
+type Holder struct {
+	PID  int
+	Name string
+}
 
 // What a job may wait for.
 const (

@@ -25,6 +25,8 @@ type ReadLog struct {
 
 // LogBlocked tells a reader who follows, and has had everything, that the job has become Blocked.
 type LogBlocked struct {
+	// Full says that the cause is its kept output, and not a call that needs the file behind a stream.
+	Full bool
 	// Folders says instead that it has ended, and that its changes have yet to reach its folders.
 	Folders bool
 	// Server says instead that it waits for the server of a folder.
