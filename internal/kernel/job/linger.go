@@ -1,7 +1,6 @@
 package job
 
 import (
-	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -95,7 +94,7 @@ func (l *lingering) step(t *node.Task, j *job) error {
 		}
 		next := proc.Census{Job: j.root.Job, Volumes: j.keptVolumes()}
 		if l.silence.isOut() && l.awaited == nil {
-			next.Sought = j.streams.outputs[:]
+			next.Sought = slices.Clone(j.streams.outputs[:])
 		}
 		now, before, err := l.count(t, next)
 		if err != nil {
@@ -148,7 +147,7 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	}
 	l.rest(n)
 	if !l.patience.isOut() && (l.cutBy == 0 || gone) {
-		if unfinished && len(now.Found) > 0 && j.streams.isOpen() {
+		if unfinished && len(now.Sought) > 0 && now.Threads > 0 && j.streams.isOpen() {
 			l.awaited = nameHolders(now.Found)
 			j.changed.WakeAll()
 		}
@@ -185,11 +184,10 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 // nameHolders names those that have the job's own descriptors. If none has, one of the others has opened the output anew.
 func nameHolders(found []proc.Found) *message.AwaitsHolders {
 	const mostNamed = 4
+	found = slices.DeleteFunc(found, func(f proc.Found) bool { return !f.Lives })
 	if slices.ContainsFunc(found, func(f proc.Found) bool { return f.Holds }) {
 		found = slices.DeleteFunc(found, func(f proc.Found) bool { return !f.Holds })
 	}
-	slices.SortStableFunc(found, func(a, b proc.Found) int { return cmp.Compare(a.PID, b.PID) })
-	found = slices.CompactFunc(found, func(a, b proc.Found) bool { return a.PID == b.PID })
 	m := &message.AwaitsHolders{More: max(0, len(found)-mostNamed)}
 	for _, f := range found[:len(found)-m.More] {
 		m.First = append(m.First, message.Holder{PID: int(f.PID), Name: f.Name})

@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/codec"
@@ -51,7 +52,7 @@ type Census struct {
 	Groups []PID
 	// Written has, under a hold, the inodes of the volumes' files that are open for writing, and may have others.
 	Written []node.Name
-	// Found has the processes, once for each kernel on which they have a thread.
+	// Found has the processes, in the order of their PIDs.
 	Found []Found
 
 	tour tour
@@ -61,8 +62,8 @@ type Census struct {
 type Found struct {
 	PID  PID
 	Name string
-	// Holds says that its descriptors on that kernel have one of the sought capabilities.
-	Holds bool
+	// Lives says that it has a thread, and Holds that a descriptor of its is one of the sought capabilities.
+	Lives, Holds bool
 }
 
 // Step returns ErrWait or nil.
@@ -78,9 +79,21 @@ func (c *Census) Step(t *node.Task) error {
 		}
 		c.Soonest, c.Least = min(c.Soonest, h.Soonest), min(c.Least, h.Least)
 		c.Groups, c.Written = append(c.Groups, h.Groups...), append(c.Written, h.Written...)
-		c.Found = append(c.Found, h.Found...)
+		for _, f := range h.Found {
+			c.add(f)
+		}
 		return h.Sent
 	})
+}
+
+// add joins what one kernel knows of a process with what the others do.
+func (c *Census) add(f Found) {
+	at, known := slices.BinarySearchFunc(c.Found, f.PID, func(f Found, pid PID) int { return cmp.Compare(f.PID, pid) })
+	if !known {
+		c.Found = slices.Insert(c.Found, at, f)
+	}
+	old := &c.Found[at]
+	old.Name, old.Lives, old.Holds = cmp.Or(old.Name, f.Name), old.Lives || f.Lives, old.Holds || f.Holds
 }
 
 // heads is one kernel's part of a Census.
@@ -144,8 +157,12 @@ func (r *headcount) count(task *node.Task) {
 		if a := p.attributes; a != nil && !slices.Contains(r.found.Groups, a.Group) {
 			r.found.Groups = append(r.found.Groups, a.Group)
 		}
-		if len(r.Sought) > 0 && len(p.threads) > 0 {
-			r.found.Found = append(r.found.Found, Found{p.PID, p.threads[0].Name, p.Files != nil && p.Files.HasAny(r.Sought)})
+		if len(r.Sought) > 0 {
+			found := Found{PID: p.PID, Lives: len(p.threads) > 0, Holds: p.Files != nil && p.Files.HasAny(r.Sought)}
+			if p.attributes != nil {
+				found.Name = p.attributes.Name
+			}
+			r.found.Found = append(r.found.Found, found)
 		}
 		if p.alarm != nil {
 			r.found.Soonest = min(r.found.Soonest, p.alarm.UntilAlarm())
