@@ -70,7 +70,7 @@ type folder struct {
 	number uint32
 	top    node.Name
 	mounts int
-	// outlived says that a process has changed it while it had no job. All its changes are then promised, and it lasts while anything is open.
+	// outlived says that a process has changed it, or kept something open, while it had a server and no job. All its changes are then promised, and it lasts while anything is open.
 	outlived bool
 	// path is the host's for it, as the last job gave that.
 	path   string
@@ -208,7 +208,7 @@ func (g *gateway) tidy(n *node.Node, f *folder) {
 		f.askSync(n, j.last)
 		g.send(n, f)
 	case !f.toldIdle || f.toldInUse != (len(f.held) > 0):
-		f.toldIdle, f.toldInUse = true, len(f.held) > 0
+		f.toldIdle, f.toldInUse, f.outlived = true, len(f.held) > 0, len(f.held) > 0
 		g.dropWrittenPages(n, f)
 		g.dropOrphans(n)
 		n.TellClient(f.servers[0], foldermsg.Idle{InUse: f.toldInUse})

@@ -247,3 +247,26 @@ func TestAnOfflineViewHasWhatJobsHaveWritten(t *testing.T) {
 		log.Drop(c.Nodes[2])
 	})
 }
+
+// The process has changed nothing while the folder had a server and no job.
+func TestAProcessThatOutlivesItsJobWaitsToo(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		file := c.must(2, c.path("/a/f").opening(abi.O_WRONLY|abi.O_APPEND)).(caps.Ticket)
+		UnmountFolder(c.Nodes[0], c.mounts[0])
+		c.mounts = nil
+		c.rest()
+		c.must(2, using(file, &caps.Write{Bytes: []byte(" confirmed")}))
+		c.kill(s)
+		c.rest()
+		call := c.Start(2, using(file, &caps.Write{Bytes: []byte(" later")}))
+		if c.finishes(call) {
+			t.Errorf("with no server, the call gave %v", call.Err)
+		}
+		if c.attach(s); !c.finishes(call) || call.Err != nil {
+			t.Errorf("the call is done: %v, with %v", call.Done, call.Err)
+		}
+		c.rest()
+		c.wantOnHost("f", "old confirmed later")
+		file.Drop(c.Nodes[2])
+	})
+}

@@ -9,7 +9,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// A job that visits another's folders brings no server. So its barriers wait for one that is being restarted, but not for a client that has left.
+// A job that visits another's folders brings no server. So its barriers wait for one that is being restarted, but not for one that only a new client can bring.
 //
 // Its calls wait as the job's do, unless it is a copy. That gets an Offline view: it can read what the chip has, which takes in every
 // change that the job was told is made, and gets EHOSTDOWN for the rest. So nothing is lost with a folder that never returns.

@@ -72,8 +72,8 @@
 // not as the change presumes: a name stands for another file than its Target has, or for none, or its directory is another.
 // The gateway then lists those names and tries again. Versions do not matter to an awaited change.
 //
-// Changes of bytes and attributes are written behind, up to 25 ms late, and so is a change of a name whose caller was killed while no server had it. Those have
-// happened on the chip, and cannot fail:
+// Changes of bytes and attributes are written behind, up to 25 ms late,
+// and so is a change of a name whose caller was killed while no server had it. Those have happened on the chip, and cannot fail:
 //
 //   - If one would overwrite, cut, remove or replace another file or version than its Target has, the server first keeps the host's
 //     version under another name, and gives a Problem. Equal bytes are no conflict, and nor are an append, a write beyond
