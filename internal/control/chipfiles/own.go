@@ -1,9 +1,11 @@
 package chipfiles
 
 import (
+	"fmt"
 	"path"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,14 +25,32 @@ func (p *Proxy) Identify(file string) (FileID, error) {
 	return FileID{st.Device, st.Inode}, err
 }
 
-// IsRemoved reports whether the volume that is mounted at a path has been removed.
-func (p *Proxy) IsRemoved(point string) (removed bool, _ error) {
-	p.callLstat(point, func(_ int64, _ []byte, errno error) error {
-		removed = errno == abi.ESTALE
-		return nil
-	})
-	err := p.flush()
-	return removed, err
+// MountedDevices lists those of the program's mounts. A volume keeps its device when it is removed, and no later one gets that.
+// It mounts /proc again if a job has taken that away. If it cannot, it lists none, and the Proxy can still be used.
+func (p *Proxy) MountedDevices() (devices []uint64, _ error) {
+	const mountinfo = "/proc/self/mountinfo"
+	isThere := func() (is bool) {
+		p.call(func(_ int64, _ []byte, errno error) error { is = errno == nil; return nil },
+			sysFstatat, abi.AT_FDCWD, mountinfo, structOutput(unsafe.Sizeof(stat{})), 0)
+		return p.flush() == nil && is
+	}
+	if !isThere() {
+		if p.call(func(int64, []byte, error) error { return nil }, sysMount, "proc", "/proc", "proc", 0, 0); !isThere() {
+			return nil, p.flush()
+		}
+	}
+	var table strings.Builder
+	if err := p.readToEnd(mountinfo, abi.O_RDONLY, &table); err != nil {
+		return nil, err
+	}
+	for line := range strings.Lines(table.String()) {
+		var id, parent, major, minor uint32
+		if _, err := fmt.Sscanf(line, "%d %d %d:%d", &id, &parent, &major, &minor); err != nil {
+			return nil, fmt.Errorf("the mount %q: %w", line, err)
+		}
+		devices = append(devices, abi.Device(major, minor))
+	}
+	return devices, nil
 }
 
 // An OwnTree is the listing of one of a job's own file systems. It is for a chip whose kernels cannot list that themselves.

@@ -19,7 +19,7 @@ import (
 // a ReadEnder, Sided, a Stream or Portable. For anything else, write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
-	// stay as they are for the rest of the step. size is 1 to MaxTransfer.
+	// stay as they are for the rest of the step. size is 1 to MaxTransfer, or 0 for one that is Unmoved.
 	Read(t *node.Task, c *Call, size int) ([]byte, error)
 	// Write takes some of data, which it must copy, and says how much: at least a byte, or an error.
 	// It is then called for the rest, with a fresh Call. data has 1 to MaxTransfer bytes, and is all
@@ -209,6 +209,8 @@ type Readiness struct {
 	// Arrivals must change whenever data or a connection arrives, and Departures whenever room is made
 	// for writing. They are the edges of edge-triggered epoll.
 	Arrivals, Departures uint64
+	// Onsets order the events of an epoll.
+	Onsets Onsets
 }
 
 // Buffered is a File that is not Sized and answers FIONREAD.
@@ -233,6 +235,12 @@ type Awaiter interface {
 // Framed is a File that carries messages, and so has a use for a write of no bytes.
 type Framed interface {
 	WriteEmpty(t *node.Task, c *Call) error
+}
+
+// Blind is a File that answers some writes without a look at their bytes. So it does if there are none, or they are at a bad address.
+type Blind interface {
+	// WriteUnseen returns EFAULT if it needs the bytes.
+	WriteUnseen(size int) (int, error)
 }
 
 // A WriteEnder is a File that wants to know when it is still open, but through no capability that may write.
@@ -284,3 +292,6 @@ type Notifier struct{ Inert }
 
 // Unmoved implements Unmoved.
 func (Notifier) Unmoved() {}
+
+// WriteUnseen implements Blind.
+func (Notifier) WriteUnseen(int) (int, error) { return 0, abi.EINVAL }

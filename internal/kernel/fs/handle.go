@@ -169,7 +169,7 @@ func (e *EditOpen) refusal(d *caps.Description) error {
 	_, resizable := d.File().(Resizable)
 	_, isInherited := d.File().(*inherited)
 	isRegular := inTree || resizable || isInherited
-	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && !d.Cap.Derived
+	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && (!d.Cap.Derived || d.Cap.Dormant.Has(caps.MayWrite))
 	switch e.Edit.(type) {
 	case Resize:
 		if !mayWrite || !isRegular {
@@ -178,6 +178,8 @@ func (e *EditOpen) refusal(d *caps.Description) error {
 	case *Allocate, PunchHole:
 		if !mayWrite {
 			return abi.EBADF
+		} else if !isRegular && isPipe(d) {
+			return abi.ESPIPE
 		} else if !isRegular {
 			return abi.ENODEV
 		}
@@ -209,7 +211,7 @@ type Inspect struct{}
 
 // Inspected is what is known of an open file with no message to its inode's home.
 type Inspected struct {
-	// Type is 0 for a pipe or the like, which is not of the tree.
+	// Type is 0 for a socket or the like, which is not of the tree.
 	Type uint32
 	// Stored says that it is a regular file or a directory, and not of /proc or the like.
 	Stored, Readable bool
@@ -226,8 +228,21 @@ func (Inspect) Apply(_ *node.Task, d *caps.Description) (any, error) {
 		file.Direct = file.Stored && file.Type == abi.S_IFREG && h.opened.Volume.Kind != Anonymous
 	} else if _, distant := d.File().(caps.Distant); distant {
 		file.Type, file.Stored, file.Direct = abi.S_IFREG, true, true
+	} else if isPipe(d) {
+		file.Type = abi.S_IFIFO
 	}
 	return file, nil
+}
+
+// isPipe takes a job's streams for pipes too.
+func isPipe(d *caps.Description) bool {
+	switch d.File().(type) {
+	case caps.Framed, caps.Unmoved, interface{ Terminal() }:
+		return false
+	case caps.Poller, caps.Sided:
+		return true
+	}
+	return false
 }
 
 // computed is a Provider's regular file. It is made anew whenever it is read from the start.
@@ -242,6 +257,9 @@ type computed struct {
 	// version is that of an Addressed file, when it was opened.
 	version uint64
 }
+
+// What it costs to make a text, and each of its bytes: far more than to copy one.
+const textTicks, textByteTicks = 10_000, 16
 
 func (f *computed) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
 
@@ -262,7 +280,7 @@ func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		t.Node.Charge(len(text))
+		t.Node.Ticks += textTicks + textByteTicks*uint64(len(text))
 		if f.forget(t.Node); !caps.Reserve(t.Node, len(text)) {
 			return nil, abi.ENOMEM
 		}

@@ -44,6 +44,7 @@ func (e *eventFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		taken = 1
 	}
 	e.count -= taken
+	e.Activity.Onsets.Note(t.Node, abi.POLLOUT)
 	e.Activity.Departed()
 	return binary.LittleEndian.AppendUint64(nil, taken), nil
 }
@@ -60,8 +61,17 @@ func (e *eventFD) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		return 0, e.Activity.Wait(t, c.Nonblocking())
 	}
 	e.count += added
+	e.Activity.Onsets.Note(t.Node, abi.POLLIN)
 	e.Activity.Arrived()
 	return countSize, nil
+}
+
+// WriteUnseen implements caps.Blind.
+func (*eventFD) WriteUnseen(size int) (int, error) {
+	if size != countSize {
+		return 0, abi.EINVAL
+	}
+	return 0, abi.EFAULT
 }
 
 func (e *eventFD) Poll(t *node.Task) caps.Readiness {

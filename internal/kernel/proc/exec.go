@@ -28,6 +28,7 @@ type Exec struct {
 	alone    bool // the other threads have been told to end
 	members  node.Round
 	closed   bool
+	parent   node.Ask
 
 	// Failure is set if the program could not be loaded.
 	Failure *LoadError
@@ -39,14 +40,14 @@ type Exec struct {
 
 // NewExec prepares an execveat.
 func NewExec(dirfd int, path string, flags int, command Command) *Exec {
-	execfn := path
+	execfn, through := path, (*int)(nil)
 	if dirfd != abi.AT_FDCWD && !strings.HasPrefix(path, "/") {
-		execfn = strings.TrimSuffix("/dev/fd/"+strconv.Itoa(dirfd)+"/"+path, "/")
+		execfn, through = strings.TrimSuffix("/dev/fd/"+strconv.Itoa(dirfd)+"/"+path, "/"), new(dirfd)
 	}
 	if len(command.Argv) == 0 {
 		command.Argv = []string{""}
 	}
-	return &Exec{loader: loader{dirfd: dirfd, path: path, flags: flags, execfn: execfn, Command: command}}
+	return &Exec{loader: loader{dirfd: dirfd, path: path, flags: flags, execfn: execfn, through: through, Command: command}}
 }
 
 // Step returns ErrWait, an errno with nothing changed, or nil with the thread at the new entry point.
@@ -101,6 +102,11 @@ func (e *Exec) step(t *Thread) (err error) {
 			return err
 		}
 		e.closed = true
+	}
+	if p.exitSignal != abi.SIGCHLD || e.parent.Begun() {
+		if err := e.parent.Do(t.Task, t.Task.Node.ID, childExeced{p.attributes.Parent, p.PID}); err == node.ErrWait {
+			return err
+		}
 	}
 	if err := p.edit(t.Task, e.describe); err != nil {
 		return err

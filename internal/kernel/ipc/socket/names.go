@@ -173,11 +173,11 @@ type find struct {
 }
 
 type found struct {
-	socket    node.Name
-	own       Address
-	listening bool
-	identity  Identity
-	options   options
+	socket, peer node.Name
+	own          Address
+	listening    bool
+	identity     Identity
+	options      options
 }
 
 func (s *socket) find(t *node.Task, ask *node.Ask, to Address) (found, error) {
@@ -205,7 +205,7 @@ func (f *find) Serve(t *node.Task) (any, error) {
 		if s == nil || f.network != nil && !s.network.Includes(*f.network) {
 			continue
 		}
-		this := found{s.name, s.own, s.listening, s.identity, s.options.clone()}
+		this := found{s.name, s.peer, s.own, s.welcoming(), s.identity, s.options.clone()}
 		switch udp := s.datagram() && !s.unix(); {
 		case udp && s.connected && s.peerAddress == f.from.seenBy(s.family), !udp && (s.listening || s.datagram() || len(f.candidates) == 1):
 			return this, nil
@@ -271,7 +271,7 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 		a.Path = fmt.Sprintf("\x00%05x", s.stat.Ino)
 	}
 	c := &bindKey{key: s.keyOf(a), anyPort: !s.unix() && a.port == 0, binding: binding{
-		socket: s.name, kind: s.kind, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting,
+		socket: s.name, kind: s.kind, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting && !s.unix(),
 		reuseAddress: s.options.on(reuseAddress), reusePort: s.options.on(reusePort), owner: s.stat.UID,
 	}}
 	home := t.Node.ID
@@ -292,6 +292,14 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 // ensure gives a TCP or UDP socket a port, if it has none.
 func (b *binder) ensure(t *node.Task, s *socket) error {
 	if s.unix() {
+		return nil
+	}
+	return b.bind(t, s, s.own, true)
+}
+
+// introduce is ensure for a socket that is about to reach another. A unix socket with SO_PASSCRED is given an abstract name.
+func (b *binder) introduce(t *node.Task, s *socket) error {
+	if s.unix() && !s.options.on(passCredentials) && !b.ask.Begun() {
 		return nil
 	}
 	return b.bind(t, s, s.own, true)

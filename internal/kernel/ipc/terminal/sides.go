@@ -35,6 +35,13 @@ type master struct {
 func (m *master) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	tty := m.tty
 	switch {
+	case tty.packets.untold != 0:
+		news := tty.packets.untold
+		tty.packets.untold = 0
+		return []byte{news}, nil
+	case tty.output.Len() > 0 && tty.packets.on:
+		tty.activity.Departed()
+		return append([]byte{0}, tty.output.Take(t.Node, size-1)...), nil
 	case tty.output.Len() > 0:
 		tty.activity.Departed()
 		return tty.output.Take(t.Node, size), nil
@@ -52,6 +59,7 @@ func (m *master) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 			tty.send(t, &p.signals, -tty.foreground, signal)
 		}
 		p.typed++
+		tty.activity.Onsets.Note(t.Node, abi.POLLIN)
 		tty.activity.Arrived()
 	}
 	if p.typed == 0 {
@@ -66,11 +74,14 @@ func (m *master) Stat(*node.Task, *caps.Call) (abi.Stat, error) {
 	return abi.Stat{Mode: abi.S_IFCHR | 0o666, Nlink: 1, Rdev: fs.PtmxDevice}, nil
 }
 
+// Terminal tells package fs that it is no pipe.
+func (*master) Terminal() {}
+
 func (m *master) Unread() (int, error) { return m.tty.output.Len(), nil }
 
 func (m *master) Poll(t *node.Task) caps.Readiness {
 	tty := m.tty
-	return tty.activity.Report(t,
+	return tty.activity.Report(t, ipc.If(tty.packets.untold != 0, abi.POLLIN|abi.POLLPRI)|
 		ipc.If(tty.output.Len() > 0, abi.POLLIN)|ipc.If(!tty.inputFull(), abi.POLLOUT)|ipc.If(tty.slaveClosed, abi.POLLHUP))
 }
 
@@ -78,7 +89,7 @@ func (m *master) Poll(t *node.Task) caps.Readiness {
 func (m *master) Close(t *node.Task, c *caps.Call) error {
 	tty, s, signals := m.tty, part.Of(t.Node), &progressOf(c).signals
 	if !tty.hungUp {
-		tty.hungUp = true
+		tty.hungUp, tty.packets = true, packetMode{}
 		delete(s.numbered, tty.id)
 		tty.flushInput(t.Node)
 		tty.output.Clear(t.Node)
@@ -156,8 +167,17 @@ func (s *slave) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		data = data[:min(len(data), queueSize-tty.output.Len())]
 	}
 	tty.show(t.Node, data)
+	tty.activity.Onsets.Note(t.Node, abi.POLLIN)
 	tty.activity.Arrived()
 	return len(data), nil
+}
+
+// WriteUnseen implements caps.Blind.
+func (s *slave) WriteUnseen(size int) (int, error) {
+	if s.tty.hungUp && !s.tty.lent {
+		return 0, abi.EIO
+	}
+	return 0, refuseUnless(size == 0, abi.EFAULT)
 }
 
 func (tty *terminal) writable() bool { return !tty.stopped && tty.output.Len() < queueSize }
@@ -167,7 +187,10 @@ func (s *slave) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.tty.st
 // Inode implements fs.Unnamed.
 func (s *slave) Inode() *abi.Stat { return &s.tty.stat }
 
-func (s *slave) Unread() (int, error) { return s.tty.input.Len(), nil }
+// Terminal is as for a master.
+func (*slave) Terminal() {}
+
+func (s *slave) Unread() (int, error) { return s.tty.input.Len(), refuseUnless(!s.tty.hungUp, abi.EIO) }
 
 func (s *slave) Poll(t *node.Task) caps.Readiness {
 	tty, least := s.tty, 1
