@@ -19,6 +19,8 @@ There is one for each user, key, root, and mount, user and network namespace. A 
 
 **A wrong guess.** It first said `Lingers` to the gateway, since it does. But that also promises a successor, and keeps it from displacing a host's idle server that has other mounts.
 
+**A bug.** Later clients got the first one's `ulimit -f`, and their jobs failed with `EFBIG`. Limits, priority and `$TMPDIR` now tell servers apart too.
+
 **Left.** The client still serves the folder itself once its own host has been lost, and under `rookery riscv64`, whose jobs end with it.
 
 **Tests.** `TestAFoldersServerOutlivesAClientThatConnects`, `TestADetachedJobOfAClientWithOtherRightsStaysLive`.

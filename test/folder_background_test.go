@@ -183,6 +183,12 @@ func TestAFoldersServerOutlivesAClientThatConnects(t *testing.T) {
 			expectLive(t, dir)
 			l.awaitNothingLeft(t)
 		},
+		"its first client's limits bind no other": func(t *testing.T, l laptop) {
+			dir := t.TempDir()
+			run(t, startedBy(t, l.command(t, "sleep 1000", "--detach", "--dir", t.TempDir()), "sh", "-c", `ulimit -f 16384; exec "$@"`, "sh"))
+			l.job(t, "truncate -s 20M large", "--dir", dir).ends(0)
+			expect(t, "the size", onHost(t, dir, "stat -c %s large"), "20971520\n")
+		},
 		"it ends with its store": func(t *testing.T, l laptop) {
 			l.detach(t, "sleep 1000", t.TempDir())
 			onHost(t, l.home, "rm -r connected")

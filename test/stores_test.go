@@ -95,7 +95,7 @@ func (c *cluster) await(host int, pattern, command string, args ...string) {
 func (c *cluster) giveFolder(content string) {
 	dir := c.t.TempDir()
 	must(0, os.WriteFile(dir+"/a", []byte(content), 0o600))(c.t)
-	run(c.t, on(c.t, c.hosts[0], "exec", "--dir", dir, "true"))
+	run(c.t, on(c.t, c.hosts[0], "exec", "--dir", dir, "cat", "a"))
 }
 
 func objectIn(home, content string) string {

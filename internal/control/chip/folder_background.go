@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/limits"
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/replication/members"
@@ -47,14 +48,24 @@ type backgroundBrief struct {
 	Decrees      []members.Decree
 }
 
-// backgroundSite is that of this process's user, namespaces, root and key.
+// backgroundSite is that of this process's user, namespaces, root and key, and of all else that a server inherits and its jobs would feel.
 func (c *Chip) backgroundSite() folderSite {
-	which := fmt.Appendln(nil, folder.OwnAccount(), ownRoot(), c.Key, c.KeyFile, c.Build, c.Birth)
+	which := fmt.Appendln(nil, folder.OwnAccount(), ownRoot(), c.Key, c.KeyFile, c.Build, c.Birth, os.TempDir(), inheritedLimits())
 	for _, kind := range []string{"user", "net"} {
 		namespace, _ := os.Readlink("/proc/self/ns/" + kind) // or else Linux has only one
 		which = append(which, namespace...)
 	}
 	return siteIn(filepath.Join(c.Path(backgroundSites), image.Sum(which).String()[:16]))
+}
+
+// inheritedLimits has this process's priority and limits. Go raises the soft limit of files by itself.
+func inheritedLimits() []uint64 {
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // it cannot fail
+	all := []uint64{uint64(priority), limits.Rlimit(unix.RLIMIT_NOFILE).Max}
+	for _, resource := range []int{unix.RLIMIT_FSIZE, unix.RLIMIT_CPU, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_NPROC} {
+		all = append(all, limits.Rlimit(resource).Cur)
+	}
+	return all
 }
 
 func siteIn(dir string) folderSite { return folderSite{dir, filepath.Join(dir, "folders")} }
