@@ -136,7 +136,7 @@ func TestAnotherUsersRemovedFileDoesNotOutlastItsServerInSilence(t *testing.T) {
 	}
 }
 
-// The job has closed the file by the time that the chip misses the server.
+// The job has closed the file by the time that the chip misses the server, unless the host is slow.
 func TestALastWriteToARemovedFileIsNotLostInSilence(t *testing.T) {
 	t.Parallel()
 	for name, shared := range map[string]bool{"the host has it open": true, "only the job has it": false} {
@@ -147,10 +147,13 @@ func TestALastWriteToARemovedFileIsNotLostInSilence(t *testing.T) {
 				defer holdOnHost(t, dir, "3<a")()
 			}
 			sh := m.shell(t, "--dir", dir)
-			sh.send("mkfifo /tmp/go /tmp/done; exec 4>>a; rm a; echo ready; read x </tmp/go; echo late >&4; exec 4>&-; echo >/tmp/done")
+			sh.send("mkfifo /tmp/go; exec 4>>a; rm a; echo ready; read x </tmp/go; echo late >&4; exec 4>&-; : >/tmp/done")
 			sh.await("ready")
 			m.pauseServer(sh)
-			m.job(t, "echo >/tmp/go; read x </tmp/done").ends(0)
+			m.job(t, "echo >/tmp/go").ends(0)
+			waitUntil(t, "the job has written, or was too late and waits", func() bool {
+				return m.job(t, "echo /tmp/d[o]ne").ends(0) == "/tmp/done\n" || m.listing(sh).State == "blocked"
+			})
 			m.killServer(sh)
 			if shared {
 				sh.exits(125, "both had a file open", dir+"/a")
