@@ -28,6 +28,7 @@ const (
 	sysUnlinkat         = 35
 	sysSymlinkat        = 36
 	sysLinkat           = 37
+	sysMount            = 40
 	sysFtruncate        = 46
 	sysFaccessat        = 48
 	sysChdir            = 49

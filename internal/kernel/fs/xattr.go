@@ -16,7 +16,7 @@ import (
 // Extended attributes are kept with the inode, and are not granted. Attributes.Extended is, so that asking a file which has
 // none, as cp, tar and ls do of every file, takes no more messages than a stat.
 
-func init() { codec.Register(SetXattr{}, readXattrs{}, []Xattr(nil)) }
+func init() { codec.Register(SetXattr{}, readXattrs{}, protocolOf{}, []Xattr(nil)) }
 
 const (
 	// LargestXattr bounds a value, and a list of names.
@@ -66,7 +66,8 @@ type SetXattr struct {
 
 // permit refuses the caller.
 func (e SetXattr) permit(file cred.File) error {
-	switch space, _, _ := strings.Cut(e.Name, "."); {
+	switch space, _, spaced := strings.Cut(e.Name, "."); {
+	case !spaced:
 	case e.Name == cred.FileCapabilities:
 		if _, valid := cred.ParseGranted(e.Value); !valid && !e.Remove {
 			return abi.EINVAL
@@ -158,6 +159,9 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 	if err := p.find(t, wantAttributes); err != nil {
 		return nil, err
 	}
+	if p.found.Type == foreign && (name == "" || name == protocolXattr) {
+		return caps.DoCap[[]Xattr](t, &p.ask, p.via, protocolOf{Value: name != ""})
+	}
 	supported := p.found.Type != foreign && !p.found.Volume.computed()
 	switch {
 	case name == "" && !supported:
@@ -166,13 +170,14 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 		return nil, abi.ENODATA
 	case !supported:
 		return nil, abi.EOPNOTSUPP
-	case name != "" && checkXattr(name) != nil:
-		return nil, checkXattr(name)
 	}
-	if strings.HasPrefix(name, "user.") {
+	if space, _, spaced := strings.Cut(name, "."); name != "" && (!spaced || space != "trusted" && space != "security" && space != "system") {
 		if err := p.require(t, abi.R_OK, wantAttributes); err != nil {
 			return nil, err
 		}
+	}
+	if err := checkXattr(name); name != "" && err != nil {
+		return nil, err
 	}
 	if a, known := part.Of(t.Node).peekAttributes(t.Node, p.found); p.ask.Begun() || !known || a.Extended {
 		list, err = askXattrs(t, &p.ask, readXattrs{File: p.found.Ref, Name: name})
@@ -181,6 +186,20 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 		err = abi.ENODATA
 	}
 	return list, err
+}
+
+const protocolXattr = "system.sockprotoname"
+
+// protocolOf is the Operation that gives a socket's one extended attribute. The other files that are not of the tree have none.
+type protocolOf struct{ Value bool }
+
+func (op protocolOf) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	if socket, is := d.File().(interface{ Protocol() string }); is {
+		return []Xattr{{protocolXattr, []byte(socket.Protocol() + "\x00")}}, nil
+	} else if op.Value {
+		return nil, abi.EOPNOTSUPP
+	}
+	return []Xattr(nil), nil
 }
 
 // readXattrs asks for one attribute, or with no Name for all the names.
