@@ -223,6 +223,22 @@ CASE(only_a_futex_wait_until_a_time_has_a_clock) {
     CHECK_ERR(syscall(SYS_futex, &word, FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME, 1, 0, 0, 1), EAGAIN);
 }
 
+CASE(a_short_receive_of_all_leaves_the_reset_for_the_next) {
+    struct sockaddr_in at = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int listener = OK(socket(AF_INET, SOCK_STREAM, 0)), client = OK(socket(AF_INET, SOCK_STREAM, 0));
+    OK(bind(listener, (void *)&at, sizeof at));
+    OK(getsockname(listener, (void *)&at, &(socklen_t){sizeof at}));
+    OK(listen(listener, 1));
+    OK(connect(client, (void *)&at, sizeof at));
+    int server = OK(accept(listener, NULL, NULL));
+    char text[8];
+    OK(write(server, "ab", 2));
+    OK(setsockopt(server, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger)));
+    OK(close(server));
+    CHECK_EQ(recv(client, text, sizeof text, MSG_WAITALL), 2);
+    CHECK_ERR(recv(client, text, sizeof text, 0), ECONNRESET);
+}
+
 /* ---- The queue of errors ---- */
 
 CASE(a_datagram_to_a_closed_port_comes_back) {
@@ -336,3 +352,7 @@ CASE(a_thread_can_wait_for_its_own_children_alone) {
     pid_t pid = CHILD(1);
     CHECK_EQ(waitpid(-1, NULL, __WNOTHREAD), pid);
 }
+
+/* ---- Uptime ---- */
+
+CASE(no_program_starts_in_the_first_second) { CHECK(atol(contents("/proc/uptime")) > 0); }

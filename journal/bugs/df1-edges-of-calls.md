@@ -35,7 +35,7 @@ Each kernel began a second in arrears, and in making that up they passed 24 of t
 | mappings | 166 | `PROT_GROWSDOWN` on any mapping; a range of `madvise` that wraps |
 | `execve` | 271 | the `#!` line: long names, blanks at the end, zeros, five scripts deep, a descriptor that closes on `exec` |
 | terminals | 299 | packet mode and ten more commands; `tcflow`; the control flags of a pty; a side that has hung up |
-| sockets | 292 | an address was judged before the socket was known; `shutdown` of a unix listener; a datagram socket's peer; twenty options |
+| sockets | 292 | an address was judged before the socket was known; `shutdown` of a unix listener; a datagram socket's peer; a reset that `MSG_WAITALL` swallowed; twenty options |
 | `wait` | 300 | which fields `waitid` writes, and when; the eldest child comes first; a zombie is no child without `WEXITED` |
 
 A good part of those counts was the generator's own fault, or Linux's habit rather than its rule. What it leaves out is said where it does so:
@@ -43,3 +43,10 @@ A good part of those counts was the generator's own fault, or Linux's habit rath
 - **What depends on the release or the file system:** `SEEK_HOLE` after `fallocate`, a negative offset of `fadvise`, `F_OFD_GETLK` with `F_UNLCK`, `ioctl` on an epoll, a unix message for nobody.
 - **What depends on time:** Nagle's rule, `TIME_WAIT`, and bytes on their way through a pty.
 - **What Rookery still does otherwise.** A port is free though an accepted socket has it. `mremap` takes no old size of 0. A socket that is named late does not rename what it has sent. An end of file that was typed is not a zero outside canonical mode. A `madvise` that fails for one mapping has not changed those before it.
+
+Afterwards 1,000 to 6,000 seeds of each subject but `execve` and `wait` were played on one kernel, and 800 of every subject on three or four. One story of sockets still differs, seed 6068, which has two faults.
+`./test.sh` plays 60 on one kernel and 20 on four. Linux's own transcripts of those were equal in 10 to 80 runs on crowded cores.
+One cause of chance was found only by luck: Linux counts all of a user's descriptors in flight against the sender's limit, so another program could make a story's `sendmsg` fail.
+
+## The uptime
+libuv's tests want an uptime above 0, and a new chip had none. Its kernels now count from a second before it was made, and that second is idle time.

@@ -61,7 +61,8 @@ func (c *Chip) kernelConfig() node.Config {
 		identity = c.Founders[0]
 	}
 	hash := image.Sum([]byte("boot " + identity))
-	cfg.Booted, cfg.BootID = c.Booted, [16]byte(hash[:])
+	// No program on Linux finds an uptime of 0, and some check that.
+	cfg.Booted, cfg.BootID = max(0, c.Booted-node.Second), [16]byte(hash[:])
 	if len(c.Hosts) == 0 { // hosts may differ, and come and go
 		cfg.HostCores = max(c.HostCores, fewestCores)
 	}

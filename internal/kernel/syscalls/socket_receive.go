@@ -256,14 +256,14 @@ func (r *receiving) take(c *Call, flags uint32) error {
 	return nil
 }
 
-// trim adds the credentials and the fields of an IP header, and closes the descriptors for which there is then no room.
+// trim adds what the socket has asked to be told, and closes the descriptors for which there is then no room.
 func (r *receiving) trim(c *Call) {
 	r.trimmed = true
-	if r.last.Sender.PID != 0 {
-		r.addControl(abi.SOL_SOCKET, abi.SCM_CREDENTIALS, r.last.Sender.ShownIn(c.users()).Bytes())
-	}
 	for _, control := range r.last.Controls {
 		r.addControl(control.Kind.Level, control.Kind.Name, control.Body)
+	}
+	if r.last.Sender.PID != 0 {
+		r.addControl(abi.SOL_SOCKET, abi.SCM_CREDENTIALS, r.last.Sender.ShownIn(c.users()).Bytes())
 	}
 	fit := max(r.controlRoom()-abi.CmsghdrSize, 0) / 4
 	if fit < len(r.last.Rights) {

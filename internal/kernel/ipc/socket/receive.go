@@ -108,7 +108,7 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 			return Received{}, node.ErrWait
 		}
 		return op.take(t.Node, s, at), nil
-	case meetsMark:
+	case meetsMark, op.Continued && s.failure != 0 && s.tcp(): // the call returns its count, and the next must still find the failure
 		return Received{}, nil
 	case s.failure != 0 && !s.gotEnd:
 		return Received{}, s.takeFailure()
