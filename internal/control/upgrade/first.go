@@ -201,7 +201,7 @@ func decodeFirst(payload []byte) (any, error) {
 
 // UnusedJobID implements backup.Source.
 func (o *oldChip) UnusedJobID(ctx context.Context, kernel int) (message.JobID, error) {
-	a, err := firstwire.Attach(ctx, o.chip.State, kernel)
+	a, err := o.attach(ctx, kernel)
 	if err != nil {
 		return 0, err
 	}
@@ -210,7 +210,7 @@ func (o *oldChip) UnusedJobID(ctx context.Context, kernel int) (message.JobID, e
 }
 
 // Backlogs implements backup.Source. The first release had no live folders.
-func (*oldChip) Backlogs(context.Context) ([]foldermsg.Behind, error) { return nil, nil }
+func (*oldChip) Backlogs(context.Context, bool) ([]foldermsg.Behind, error) { return nil, nil }
 
 // HasCarried implements backup.Source.
 func (*oldChip) HasCarried(foldermsg.Folder) bool { return false }
@@ -223,13 +223,12 @@ func (*oldChip) ReadView(context.Context, message.JobID, []string, archive.Sink)
 // StampView implements backup.Source.
 func (*oldChip) StampView(context.Context, message.JobID) (backup.Stamps, error) { return nil, nil }
 
-// ReadBacklog and ChangedFolders implement backup.Source. The first release had no live folders.
+// ReadBacklog implements backup.Source. The first release had no live folders.
 func (*oldChip) ReadBacklog(context.Context, message.Mount, archive.Sink) error { return nil }
-func (*oldChip) ChangedFolders() []string                                       { return nil }
 
 // ReadJob implements backup.Source.
 func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
-	a, err := firstwire.Attach(ctx, o.chip.State, int(uint64(id)%uint64(o.chip.Kernels())))
+	a, err := o.attach(ctx, int(uint64(id)%uint64(o.chip.Kernels())))
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/debug"
-	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -26,6 +25,7 @@ type client struct {
 	stranger bool
 
 	toldQueued        bool
+	toldLingers       bool
 	greeted, toldExit bool
 	sending           sending
 	gate              *inputGate // or nil
@@ -133,6 +133,10 @@ func (c *client) step(t *node.Task) error {
 	}
 	if !c.toldExit {
 		c.tellOfQueue(t)
+		if !c.toldLingers && j.lingering.isLong() {
+			c.toldLingers = true
+			n.TellClient(c.peer, message.Lingers{})
+		}
 		if tr := j.streams.transcript; j.stage <= draining || j.unsettled && !c.request.Peek || tr.behind(message.Stdout) || tr.behind(message.Stderr) {
 			return node.ErrWait
 		}
@@ -166,7 +170,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Problems: c.problems, Borrowed: j.borrowed, Mounts: fs.MountNumbers(j.folders),
+		Problems: c.problems, Borrowed: j.borrowed,
 	})
 	if !j.start.Lasting {
 		j.discard(n, 0)

@@ -32,10 +32,10 @@ type Config struct {
 	Ledgers func() (string, error)
 	// Locker is nil unless another process takes the place of this one when it dies.
 	Locker *Locker
-	// Ahead has a whole folder fetched before each job, for a server that can be lost apart from the chip.
-	Ahead bool
 	// Linger is for how long a server goes on once no job has its folder, unless many others follow it. If it is 0, a server ends with its last Share.
 	Linger time.Duration
+	// Supervised says that another process takes the place of this one when it dies, though it has no client.
+	Supervised bool
 	// Began, if it is set, is told of each Share, with the top that is served. Ended is told when a server has stopped, with nil if it was not needed.
 	Began func(o Offer, top Top)
 	Ended func(f foldermsg.Folder, err error)
@@ -210,6 +210,10 @@ func (p *Pool) join(share *Share, o Offer, top file, mounts *os.File, known syst
 		}
 		top.close()
 		mounts.Close()
+	case top.exists() && (len(p.servers) >= mostServers() || !forServers.take(serverCost)):
+		top.close()
+		mounts.Close()
+		return errNoRoom("folder")
 	case top.exists():
 		s = p.startLocked(o.Folder, top, newMountTable(mounts), known)
 	default:
@@ -268,12 +272,12 @@ func (s *server) setView(view foldermsg.View) {
 	s.view, s.toldView = view, view
 }
 
-// mostLingering bounds what the folders of past jobs take, which is about a megabyte and five descriptors each.
-const mostLingering = 64
+// mostLingering bounds what the folders of past jobs take, which is about a megabyte each, and a sixteenth of the descriptors in all.
+func mostLingering() int { return max(1, min(64, descriptorLimit()/16/serverCost)) }
 
 func (p *Pool) noteRestLocked(s *server) {
 	p.forgetRestLocked(s)
-	if p.rested = append(p.rested, s); len(p.rested) > mostLingering {
+	if p.rested = append(p.rested, s); len(p.rested) > mostLingering() {
 		p.rested[0].crowdedOut.Store(true)
 		p.rested[0].nudge()
 		p.rested = slices.Delete(p.rested, 0, 1)
@@ -315,7 +319,6 @@ func (p *Pool) startLocked(folder foldermsg.Folder, top file, mounts *mountTable
 		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
 		locks: map[foldermsg.Handle]*lockedFile{}, removed: map[foldermsg.Handle]int{},
 	}
-	s.config.Ahead = s.config.Ahead && !folder.Sparse
 	s.config.Contents = s.config.Contents.ForServer()
 	p.servers[folder] = s
 	go func() {
@@ -337,6 +340,7 @@ func (p *Pool) remove(s *server, failure error) {
 	s.dirty.close()
 	s.top.close()
 	s.mounts.close()
+	giveBack(serverCost)
 	delete(p.servers, s.folder)
 	p.forgetRestLocked(s)
 	if p.closed {
@@ -369,6 +373,13 @@ func (p *Pool) Close() {
 	for _, s := range servers {
 		<-s.ended
 	}
+}
+
+// IsEmpty reports whether it has no server.
+func (p *Pool) IsEmpty() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.servers) == 0
 }
 
 func (p *Pool) sharesOf(s *server) []*Share {

@@ -57,12 +57,16 @@ func (a *attempt) noteOvertaken() {
 
 // rescue is for a change that has failed and was not awaited. It fails if some of the job's bytes can be kept nowhere.
 func (a *attempt) rescue(failure error) error {
-	a.diverged = true
+	a.diverged, a.File.Path = true, cmp.Or(a.File.Path, a.File.WasAt)
 	a.result.File = foldermsg.State{ID: a.expected(a.File).ID}
 	a.result.To = foldermsg.State{ID: a.expected(a.To).ID}
 	d, diverted := a.ledger.diverted[a.File.Handle]
 	ofBytes := a.Op.IsOfBytes()
 	if ofBytes {
+		if f, _, err := a.find(a.File); err == nil {
+			a.result.Cut = a.versionOf(f.status)
+			f.close()
+		}
 		a.result.Refusal = errnoOf(failure)
 		if diverted {
 			a.result.Refusal = errnoOf(cmp.Or(d.Cause, unix.EIO))

@@ -229,6 +229,9 @@ type Hold struct {
 	Closed   []Handle
 	// Mapped are those of Open that guests have mapped. Their Entries have Content, unless that is large.
 	Mapped []Handle
+	// Watched have guests' watches until they are Unwatched. Their descriptors serve only for Locate and Written, and only while there is room.
+	Watched   []Target
+	Unwatched []Handle
 	// Relocked ends the locks that were Kept, and that no Lock has named since.
 	Relocked bool
 }
@@ -245,18 +248,13 @@ type Unheld struct {
 	Errno abi.Errno
 }
 
-// Locate asks what has become of a file that is held.
+// Locate asks what has become of a file that is held or Watched. Nothing is searched for.
 type Locate struct {
 	Question uint64
 	File     Handle
-	// A server that has no descriptor searches the folder for ID, unless that is zero.
-	ID    FileID
-	IsDir bool
-	// Near is the directory that had it, or "". In a Sparse folder no other is searched for a regular file.
-	Near string
 }
 
-// Located answers Locate. Errno is ESTALE if the server has no descriptor of the file, and has not found it.
+// Located answers Locate. Errno is ESTALE if the server has no descriptor of the file.
 type Located struct {
 	Question uint64
 	Errno    abi.Errno
@@ -274,6 +272,8 @@ type Written struct {
 	Users  Users
 	// InFolder says that it has a name in the folder, of which the chip has not been told.
 	InFolder bool
+	// OnlyWatched says that it is not held, but Watched, and that a Locate has found no path to it.
+	OnlyWatched bool
 }
 
 // Users says whether programs on the host use a file that has lost its last name.
@@ -343,7 +343,7 @@ type Check struct {
 	Names []Name
 	// Brief asks only for what the server has been notified of.
 	Brief bool
-	// Starts says that it is the first of a job, which may be the job of a server that stands by.
+	// Starts says that it is the first of a job.
 	Starts bool
 }
 

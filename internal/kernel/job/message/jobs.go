@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}, AwaitsMemory(false))
+	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}, AwaitsMemory(false), Lingers{})
 }
 
 // What a kernel keeps for clients that are not there. At a bound the writer waits, or the new job is refused.
@@ -135,17 +135,22 @@ type Waiter struct {
 // AwaitsMemory tells a client whether its job is now queued for that.
 type AwaitsMemory bool
 
+// Lingers tells a client that its job has waited for some seconds for the processes that the first has left.
+type Lingers struct{}
+
 // What a job may wait for.
 const (
 	ForCores  = "cores"
 	ForMemory = "memory"
+	// ForFolder is for one that is Blocked.
+	ForFolder = "folder"
 )
 
 // The states of a Job.
 const (
 	Queued  = "queued"
 	Running = "running"
-	// Blocked is running, with no client and no room for more output.
+	// Blocked is running, but waits for a client or for the server of a folder.
 	Blocked  = "blocked"
 	Finished = "finished"
 )

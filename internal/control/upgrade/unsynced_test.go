@@ -1,0 +1,85 @@
+package upgrade_test
+
+import (
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"rookery/internal/harness/rig"
+)
+
+// A behind is a chip whose one job has ended, with confirmed changes that its folder lacks.
+type behind struct {
+	site
+	job, dir string
+	// server is stopped, and no later one finds the folder.
+	server *os.Process
+}
+
+// leaveBehind has a command of the guest's make its changes in the second that follows its server's last answer.
+// A slow host may take that second from it. Then it waits, and another chip has a try.
+func leaveBehind(t *testing.T, binary, setUp, command string) behind {
+	for {
+		b := behind{site: newChip(t, binary), dir: t.TempDir()}
+		check(t, shell(setUp, b.dir))
+		b.job = b.detach("--dir", b.dir, guest(t), command)
+		cmd := b.command("exec", guest(t), "trigger")
+		pull, err := cmd.StdinPipe()
+		check(t, err)
+		trigger := start(t, cmd).says("armed")
+		b.server = b.folderServer()
+		check(t, os.RemoveAll(b.state+"/folders"))
+		check(t, b.server.Signal(syscall.SIGSTOP))
+		check(t, pull.Close())
+		trigger.ends(0)
+		var jobs string
+		await(t, "the job to end or to wait", func() bool { jobs = b.do("jobs"); return !strings.Contains(jobs, "running") })
+		if strings.Contains(jobs, "finished") {
+			return b
+		}
+		b.do("down")
+	}
+}
+
+func (s site) folderServer() *os.Process {
+	var named []string
+	await(s.t, "the folder's server", func() bool {
+		named = regexp.MustCompile(`"folder_server": *([1-9]\d*)`).FindStringSubmatch(s.do("status", "--json"))
+		return named != nil
+	})
+	pid, err := strconv.Atoi(named[1])
+	check(s.t, err)
+	server, err := rig.Hold(pid)
+	check(s.t, err)
+	return server
+}
+
+func TestAnUpgradeCarriesTheChangesThatAFolderLacks(t *testing.T) {
+	t.Parallel()
+	old := leaveBehind(t, otherVersion(t), `printf first >"$0"/log`, "hold-and-append")
+	check(t, old.server.Kill())
+	now := old.with(thisVersion(t))
+	now.do("upgrade")
+	same(t, "the log before attach", read(t, old.dir+"/log"), "first")
+	now.do("attach", old.job)
+	same(t, "the log", read(t, old.dir+"/log"), "firstPASS")
+}
+
+// If the archive had them, both chips would make them.
+func TestAnExportRefusesWhileAFolderLacksChanges(t *testing.T) {
+	t.Parallel()
+	s, file := leaveBehind(t, thisVersion(t), `printf first >"$0"/log`, "hold-and-append"), t.TempDir()+"/backup"
+	check(t, s.server.Kill())
+	s.start("export", file).ends(125, s.dir+" is out of reach")
+	if _, err := os.Stat(file); err == nil {
+		t.Error("there is an archive")
+	}
+	s.do("exec", "--dir", s.dir, guest(t), "write", "other", "") // which brings the folder back
+	s.do("export", file)
+	s.do("attach", s.job)
+	s.restored(file).do("attach", s.job)
+	same(t, "the log", read(t, s.dir+"/log"), "firstPASS")
+}
