@@ -1,0 +1,50 @@
+# The tests that changed for 0.4.0, and the bugs that stay
+
+A model that wrote none of the changes read every test, checker, model, scene and reproducer that was changed or deleted between 35489534 and 10d84b7c.
+It judged by reading. It did not run the new tests against the old code.
+
+## Changed tests
+No seed was changed and no workload made smaller. Each test that wanted progress with no server, or past a stopped client, now wants the wait and then the right result.
+`TestAJobWaitsForItsFolder` is stricter than what it replaces, since it compares whole folders with Linux's. So are `check` and the workloads, which accept no refused move.
+Four tests went with the fetching of whole folders, and have no successor. Each of the 23 deleted reproducers has a real test.
+
+These needed a judgement.
+
+| change | verdict |
+|---|---|
+| `TestAnHeirWithNoDiskKeepsToItsMemory` got 150 s for each of three scenes, after it had failed with 150 s for all | Accepted. The failed run had printed "it waits", and the returning host had only begun, so it shows no hang. The test is new and promises no time. Its reproducer had 60 s for each step, and a `lost_after` of 3 s where this has 10 s. The bound on memory is the same |
+| ad5's test leaves out the image's mapped files, which its reproducer counted | Accepted: on tmpfs they take that memory with no chip. It also counts translations that are not mapped. So the bug ended partly by a new measure |
+| `TestBlockedKernelHoldsUpNoOthers` no longer wants `/proc/meminfo` while the kernel is blocked | It follows [k26](bugs/k26-old-bytes-and-old-figures.md), whose proof is sound. But it is a loss: `sort`, `free` and `make -l` wait for a kernel that their job does not use |
+| `TestSmallReadsOfAGrowingLogTakeFewMessages` passes on the best of five tries | Weaker than its reproducer, which had one. The bug cost three times the bound or more, so it would probably still show |
+| A file or directory that moves while there is no server gives 125 or `ESTALE`, where it was found again | Accepted: nothing is searched for. The tests want the file named, its bytes kept, and the host's files untouched |
+| `TestACarriedChangeGoesToNoOtherFileThanWasOpen` starts from this version | A gap: no test has a file move under changes that 0.3.0 has carried |
+| The audit's errand `conflict` wants a wait and status 0 | Right for that errand. The audit now provokes no conflict, so only the tests check that both versions are kept |
+| `TestAHalfMadeFileKeepsItsTime` has a writer that ends | Accepted. Its case `log` still ends a job with the file open |
+| `TestAKillAtEveryStepLosesNothing` dies at the last step if its upgrade has fewer | As strict: it must still be killed |
+| `rig.Signal` and `rig.Pause` for bare pids; input before `SIGCONT` | As strict. `Signal` refuses 0, but takes its descriptor only as it sends, so its pid must be fresh |
+| `dialTCP` and its test | No fault found. A refusal ends all tries at once, and late connections are closed |
+
+**The runner** runs all that test.sh ran: the three linters, the build with no cgo, the models, both simulators with their planted bugs, and the race detector on the same packages.
+The simulators still see all cores, by which their seeds go, and the tests that want sixteen have them. Most tests in real time now have two cores of their own where they shared eight, so fewer of their threads run at the same instant.
+
+**Retries that could hide a refused move** are gone from the tests' scripts, which call `taskset` itself, and from the audit's `stunts` and `causes`.
+The audit's `one_place` still accepts any `EAGAIN`, where the promise allows it only for want of room. A few guests of the simulator still try again, or ignore it.
+
+## The bugs that stay
+A bug may stay only if no right answer can be had, and then must not pass in silence. Two of the thirteen meet both demands.
+
+| bug | proof | silent |
+|---|---|---|
+| [s12](bugs/s12-replay-undoes-the-hosts-edit.md) | Sound. Chip, ledger and disk are the same with and without the host's write | No: the file is named and copied. The status is the job's |
+| [bj1](bugs/bj1-blind-replay-drops-an-equal-append.md) | Sound once the ledger is gone: the file is the same whoever has appended | No: the file is named. The status is the job's |
+| [bd2](bugs/bd2-fault-moves-times-under-make.md), a second job | In part. With one date for a chip, one of three demands must fail. That does not show that both reproducers must | Yes, though the server sees the clocks' distance change |
+| bd2, a running job | The same | Yes, though a server could compare the clocks again and tell |
+| [bk6](bugs/bk6-widening-undoes-the-hosts-chmod.md) | Only given the widening, which is a choice. A refusal would lose nothing, and a user namespace was not tried | Yes. The server cannot tell |
+| [bh2](bugs/bh2-cached-files-keep-another-shift.md) | None: one fix was tried, and failed | Yes |
+| [af13](bugs/af13-unlock-overtakes-output.md) | None: a round trip for each write would be right, and slow | Yes |
+| [ai7](bugs/ai7-open-files-show-appends-out-of-order.md) | None: it needs a protocol that fetches parts of files | Yes |
+| [ad6](bugs/ad6-streams-pass-host-memory.md) | None: the entry names the fix | Yes, as far as the entry tells. No answer is wrong |
+| [K25](bugs/K25-another-reader-of-stdin.md) | None: the fix was built, and was six times slower | No: 125 |
+| [K75](bugs/K75-host-runs-what-a-job-is-writing.md) | None: one design was rejected by reading | No: 125, and the job's version is kept |
+| [aq7](bugs/aq7-hosts-nonblocking-open-fails.md) | None: two other fixes rest on the lease, but it is not shown that they must | The host's program gets `EAGAIN`. Rookery says nothing |
+| [bk3](bugs/bk3-rsync-cannot-fill-a-read-only-top.md) | None. The guest is root, whom Linux lets fill the directory. That a test demands the refusal is a choice | No: `EACCES` |
