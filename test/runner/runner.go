@@ -109,6 +109,9 @@ func (r *runner) stage(name string, p pool, jobs []job) bool {
 		o := r.execute(j, cores)
 		report := summarize(o.output, o.ending)
 		evidence := ""
+		if r.ctx.Err() != nil && report.failed > 0 { // it is no find of a hunt's, but its output may show a hang
+			j.name, j.round = j.name+", which was interrupted", 0
+		}
 		if report.failed > 0 {
 			failed.Store(true)
 			evidence = r.tally.keep(j, o.dir)
@@ -164,7 +167,7 @@ func (r *runner) execute(j job, cores []int) outcome {
 		o.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 	}
 	if j.test != "" {
-		o.output, err = eventsOf(b.outputFile(), j.folder)
+		o.output, err = r.eventsOf(b.outputFile(), j.folder)
 	} else {
 		o.output, err = os.ReadFile(b.outputFile())
 	}
@@ -172,14 +175,16 @@ func (r *runner) execute(j job, cores []int) outcome {
 	return o
 }
 
+func (r *runner) test2json() string { return r.work + "/test2json" }
+
 // eventsOf turns the output of a test binary into that of `go test -json`.
-func eventsOf(outputFile, folder string) ([]byte, error) {
+func (r *runner) eventsOf(outputFile, folder string) ([]byte, error) {
 	output, err := os.Open(outputFile)
 	if err != nil {
 		return nil, err
 	}
 	defer output.Close()
-	cmd := exec.Command("go", "tool", "test2json", "-p", folder)
+	cmd := exec.Command(r.test2json(), "-p", folder)
 	cmd.Stdin, cmd.SysProcAttr = output, &syscall.SysProcAttr{Setpgid: true} // out of the reach of ^C
 	events, err := rig.Output(cmd)
 	return []byte(events), err
