@@ -1,9 +1,11 @@
 package proc
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
@@ -38,6 +40,8 @@ type Census struct {
 	Volumes []node.Name
 	// Hold keeps the job's threads from their next instruction, until a Census without it. They still take signals, and can die.
 	Hold bool
+	// Sought, unless it is empty, asks for Found.
+	Sought []caps.Cap
 
 	Presence
 	// Soonest is how long it is until a time for which one of the sleepers waits, or a timer is set; or machine.Never.
@@ -48,8 +52,18 @@ type Census struct {
 	Groups []PID
 	// Written has, under a hold, the inodes of the volumes' files that are open for writing, and may have others.
 	Written []node.Name
+	// Found has the processes, in the order of their PIDs.
+	Found []Found
 
 	tour tour
+}
+
+// Found is a process that a Census has met.
+type Found struct {
+	PID  PID
+	Name string
+	// Lives says that it has a thread, and Holds that a descriptor of its is one of the sought capabilities.
+	Lives, Holds bool
 }
 
 // Step returns ErrWait or nil.
@@ -57,7 +71,7 @@ func (c *Census) Step(t *node.Task) error {
 	if !c.tour.begun() {
 		c.Soonest, c.Least = machine.Never, MaxPID
 	}
-	visit := func() node.Request { return &headcount{Job: c.Job, Volumes: c.Volumes, Hold: c.Hold} }
+	visit := func() node.Request { return &headcount{Job: c.Job, Volumes: c.Volumes, Hold: c.Hold, Sought: c.Sought} }
 	return c.tour.step(t, visit, func(answer any) node.Set {
 		h := answer.(heads)
 		c.Presence = Presence{
@@ -65,8 +79,21 @@ func (c *Census) Step(t *node.Task) error {
 		}
 		c.Soonest, c.Least = min(c.Soonest, h.Soonest), min(c.Least, h.Least)
 		c.Groups, c.Written = append(c.Groups, h.Groups...), append(c.Written, h.Written...)
+		for _, f := range h.Found {
+			c.add(f)
+		}
 		return h.Sent
 	})
+}
+
+// add joins what one kernel knows of a process with what the others do.
+func (c *Census) add(f Found) {
+	at, known := slices.BinarySearchFunc(c.Found, f.PID, func(f Found, pid PID) int { return cmp.Compare(f.PID, pid) })
+	if !known {
+		c.Found = slices.Insert(c.Found, at, f)
+	}
+	old := &c.Found[at]
+	old.Name, old.Lives, old.Holds = cmp.Or(old.Name, f.Name), old.Lives || f.Lives, old.Holds || f.Holds
 }
 
 // heads is one kernel's part of a Census.
@@ -76,6 +103,7 @@ type heads struct {
 	Least   PID
 	Groups  []PID
 	Written []node.Name
+	Found   []Found
 	Sent    node.Set
 }
 
@@ -84,6 +112,7 @@ type headcount struct {
 	Job     node.Name
 	Volumes []node.Name
 	Hold    bool
+	Sought  []caps.Cap
 
 	found  heads
 	checks node.Round
@@ -127,6 +156,13 @@ func (r *headcount) count(task *node.Task) {
 		}
 		if a := p.attributes; a != nil && !slices.Contains(r.found.Groups, a.Group) {
 			r.found.Groups = append(r.found.Groups, a.Group)
+		}
+		if len(r.Sought) > 0 {
+			found := Found{PID: p.PID, Lives: len(p.threads) > 0, Holds: p.Files != nil && p.Files.HasAny(r.Sought)}
+			if p.attributes != nil {
+				found.Name = p.attributes.Name
+			}
+			r.found.Found = append(r.found.Found, found)
 		}
 		if p.alarm != nil {
 			r.found.Soonest = min(r.found.Soonest, p.alarm.UntilAlarm())
