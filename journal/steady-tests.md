@@ -55,5 +55,5 @@ That `go tool test2json` is a program of Go's: it is built on demand, and failed
 
 ## What is left
 - **`TestAHeapIsNotTakenForSwollenFiles`** got ENOSPC for an overwrite, in 2 of 11 runs with stalls and in none of 11 that dawdled. The guess is that a seat which lags keeps old chunks, and that the leader refuses where it could wait. That was not checked.
-- **`TestAHeldUpClientSaysWhyAndCanBeLeft`** had used 8 s of CPU in 191 s with stalls, when its hunt was stopped. It may hang.
+- **`TestAHeldUpClientSaysWhyAndCanBeLeft`** had used 8 s of CPU in 191 s with stalls, when its hunt was stopped. Both clients still ran. It waits for the words "are paused", and a stall changes the state that Linux shows for a stopped process, so the hunt may be to blame. That was not checked.
 - **The stand-in** of run 2.
