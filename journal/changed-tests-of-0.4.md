@@ -6,7 +6,7 @@ It judged by reading. It did not run the new tests against the old code.
 ## Changed tests
 No seed was changed and no workload made smaller. Each test that wanted progress with no server, or past a stopped client, now wants the wait and then the right result.
 `TestAJobWaitsForItsFolder` is stricter than what it replaces, since it compares whole folders with Linux's. So are `check` and the workloads, which accept no refused move.
-Four tests went with the fetching of whole folders, and have no successor. Each of the 23 deleted reproducers has a real test.
+Four tests went with the fetching of whole folders, and have no successor. Each of the 24 deleted reproducers has a real test.
 
 These needed a judgement.
 
