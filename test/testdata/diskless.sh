@@ -9,7 +9,8 @@ shift 2
 export TMPDIR=$work
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null' EXIT
 end=150
-await() { until "$@" >/dev/null 2>&1; do ((SECONDS < end)) || { tail ./*.log ./*.out >&2; exit 1; }; sleep 0.1; done; }
+tell() { tail ./*.log ./*.out; tail -n 6 ./?/processes/[0-9].log; timeout 20 ./rookery status --state a; }
+await() { until "$@" >/dev/null 2>&1; do ((SECONDS < end)) || { tell >&2; exit 1; }; sleep 0.1; done; }
 family() { for pid; do echo $pid; family $(cat /proc/$pid/task/*/children); done; }
 held() { for pid in $(family $1); do cat /proc/$pid/smaps_rollup; done 2>/dev/null | awk '/^Pss_(Anon|Shmem)/ { kib += $2 } END { print int(kib / 1024) }'; }
 settled() { grep "$@" || ./rookery status --state a 2>&1 | grep "$reason"; }
