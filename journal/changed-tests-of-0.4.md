@@ -1,6 +1,6 @@
 # The tests that changed for 0.4.0, and the bugs that stay
 
-A model that wrote none of the changes read every test, checker, model, scene and reproducer that was changed or deleted between 35489534 and 10d84b7c.
+A model that wrote none of the changes read every test, checker, model, scene and reproducer that was changed or deleted between 35489534 and 6678934a.
 It judged by reading. It did not run the new tests against the old code.
 
 ## Changed tests
@@ -21,6 +21,8 @@ These needed a judgement.
 | The audit's errand `conflict` wants a wait and status 0 | Right for that errand. The audit now provokes no conflict, so only the tests check that both versions are kept |
 | `TestAHalfMadeFileKeepsItsTime` has a writer that ends | Accepted. Its case `log` still ends a job with the file open |
 | `TestAKillAtEveryStepLosesNothing` dies at the last step if its upgrade has fewer | As strict: it must still be killed |
+| `TestALastWriteToARemovedFileIsNotLostInSilence` also goes on if the job is blocked | Accepted: the checks are the same. On a slow host it then tests a write after the loss, and not before |
+| `TestTheEmulatorAwaitsASleeperWhereAPipesReaderWould` sends stderr to a file; `giveFolder` reads its file | As strict |
 | `rig.Signal` and `rig.Pause` for bare pids; input before `SIGCONT` | As strict. `Signal` refuses 0, but takes its descriptor only as it sends, so its pid must be fresh |
 | `dialTCP` and its test | No fault found. A refusal ends all tries at once, and late connections are closed |
 
