@@ -57,6 +57,15 @@ func TestNoProgramOfTheHostsIsSwappedForTheImages(t *testing.T) {
 	}
 }
 
+func TestTheImagesArchiversAndSmallToolsStandIn(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "tar", "gzip", "getconf", "flock")
+	const script = `echo whole >f; $Q $P/static system 'tar czf a f && gzip -dc <a | tar xO && flock f getconf PAGESIZE'`
+	if got, want := emulate(t, up(t, 3), "rookery-riscv64", script), "whole\n4096\n0\n"; got != want {
+		t.Errorf("%s\nprinted %q, and not %q", script, got, want)
+	}
+}
+
 // The rules are registered in a user namespace of the test's own, so no other program sees them.
 func TestTheEmulatorAsAnInterpreterOfBinfmt(t *testing.T) {
 	t.Parallel()

@@ -101,12 +101,14 @@ func IsStandardTool(program string) bool {
 	return slices.Contains(toolDirectories, dir) && slices.Contains(standardTools, name)
 }
 
-// standardTools are the shells, coreutils, and those of POSIX's other utilities that scripts use and that build nothing.
+// standardTools are the shells, coreutils, the archivers and compressors, and the other utilities that scripts use and that build nothing.
 var standardTools = strings.Fields(`sh bash dash [ arch awk b2sum base32 base64 basename basenc cat chgrp chmod chown chroot cksum cmp comm cp csplit
 	cut date dd df diff dir dirname du echo egrep env expand expr factor false fgrep find fmt fold grep groups head hostid hostname id install join
 	kill link ln logname ls md5sum mkdir mkfifo mknod mktemp mv nice nl nohup nproc numfmt od paste pathchk pr printenv printf ps pwd readlink
 	realpath rm rmdir sed seq sha1sum sha224sum sha256sum sha384sum sha512sum shred shuf sleep sort split stat stdbuf stty sum sync tac tail tee test
-	timeout touch tr true truncate tsort tty uname unexpand uniq unlink wc who whoami xargs yes`)
+	timeout touch tr true truncate tsort tty uname unexpand uniq unlink wc who whoami xargs yes
+	bunzip2 bzcat bzip2 cpio gzip tar unxz unzip xz xzcat zip zstd
+	flock getconf getopt hexdump iconv locale patch pgrep pkill rev setsid taskset tput`)
 
 var (
 	systemDirectories = []string{"bin", "lib", "lib64", "sbin", "usr"}
