@@ -189,6 +189,8 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [audit-of-freeing.md](audit-of-freeing.md): the freeing of files under old disks and losses of power; a write that a hard link hid.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [the-time-of-the-tests.md](the-time-of-the-tests.md): what runs beside what in `test.sh`, and why the real chips still run alone.
+- [steady-tests.md](steady-tests.md): the runner and the hunt, and every run on the way.
+- [changed-tests-of-0.4.md](changed-tests-of-0.4.md): an independent reading of the tests that were replaced, and of the open bugs' proofs.
 - [evidence-of-failed-tests.md](evidence-of-failed-tests.md): what a failed test keeps, and why no test signals a bare pid.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [bursty.md](bursty.md): a second day that the kernel was not tuned for, and what it showed.
