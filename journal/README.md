@@ -191,6 +191,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [the-time-of-the-tests.md](the-time-of-the-tests.md): what runs beside what in `test.sh`, and why the real chips still run alone.
 - [steady-tests.md](steady-tests.md): the runner and the hunt, and every run on the way.
 - [changed-tests-of-0.4.md](changed-tests-of-0.4.md): an independent reading of the tests that were replaced, and of the open bugs' proofs.
+- [trying-to-break-0.4.md](trying-to-break-0.4.md): what an independent tester tried on the new folders, streams and calls, and what broke.
 - [evidence-of-failed-tests.md](evidence-of-failed-tests.md): what a failed test keeps, and why no test signals a bare pid.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [bursty.md](bursty.md): a second day that the kernel was not tuned for, and what it showed.

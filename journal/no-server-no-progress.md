@@ -40,7 +40,7 @@ The plan was that both refuse while a folder lacks changes. An export does. An u
 it would have refused after most `down`s in a busy folder, and for as long as one user's laptop is shut. Its old chip is not used again, so nothing is made twice. So the code that archives a journal stays, and bj1 with it.
 
 ## A build in a volume
-The first recipe used `cp -au`. An edit that is made during a build is older than that build's product, so the second run kept a stale one. `cp -Ru` dates the copy anew.
+The first recipe used `cp -au`. An edit that is made during a build is older than that build's product, so the second run kept a stale one. `cp -Ru` dates the copy anew, but in no order: an independent tester found 7 of 9 stale objects of the folder's taken for up to date. So the files are copied oldest first.
 
 ## Not done
 - **The reads under a lost lock** are still logged, so that only a file which the job had read gives 125. To blame any cached file would delete that log and `folder_kin.go`, and fail builds beside an editor.

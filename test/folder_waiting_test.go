@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -119,8 +120,9 @@ func TestABuildInAVolumeGoesOnWithoutItsClientsHost(t *testing.T) {
 	lost, other, back := machineOf(c.hosts[0]), machineOf(c.hosts[1]), t.TempDir()
 	dir := folderWith(t, `printf 'all: a.out b.out\n%%.out: %%.in\n\t@: >/tmp/begun; until [ -e /tmp/go ]; do sleep 0.1; done; cp $< $@; echo $@\n' >Makefile
 		echo a >a.in; echo b >b.in; touch -d @1000 *`)
+	copyIn := copyOfTheRecipe(t)
 	build := func(m *machine) {
-		run(t, m.client(t, false, "exec", "--volume", "ws:/work", "--mount", dir+":/src:ro", "--", "cp", "-Ru", "/src/.", "/work"))
+		run(t, m.client(t, false, "exec", "--volume", "ws:/work", "--mount", dir+":/src:ro", "--cwd", "/src", "--", "bash", "-o", "pipefail", "-c", copyIn))
 		run(t, m.client(t, false, "exec", "--volume", "ws:/work", "--cwd", "/work", "--detach", "--name", "build", "--", "make"))
 	}
 	collect := func(m *machine) string {
@@ -137,4 +139,23 @@ func TestABuildInAVolumeGoesOnWithoutItsClientsHost(t *testing.T) {
 	build(other)
 	expect(t, "what the second run has made", collect(other), "b.out\n")
 	expect(t, "the products", onHost(t, back, "cat a.out b.out"), "a\nnew\n")
+}
+
+// copyOfTheRecipe is the script with which docs/volumes.md fills a volume.
+func copyOfTheRecipe(t *testing.T) string {
+	found := regexp.MustCompile(`pipefail -c '([^']+)'`).FindSubmatch(must(os.ReadFile("../docs/volumes.md"))(t))
+	if found == nil {
+		t.Fatal("docs/volumes.md has no such script")
+	}
+	return string(found[1])
+}
+
+func TestABuildInAVolumeTakesNoStaleProductOfTheFolder(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	dir := folderWith(t, `printf 'all: $(addsuffix .o,1 2 3 4 5 6 7 8 9)\n\t@cat $^ "a b/link"; ls -d empty\n%%.o: %%.c\n\t@cp $< $@\n' >Makefile
+		mkdir empty "a b"; echo kept >"a b/-f"; ln -s ./-f "a b/link"
+		for i in $(seq 9); do echo old >$i.o; echo $i >$i.c; done; touch -d @1000 *.o; touch -d @1000.5 *.c`)
+	run(t, on(t, chip, "exec", "--volume", "ws:/work", "--mount", dir+":/src:ro", "--cwd", "/src", "--", "bash", "-o", "pipefail", "-c", copyOfTheRecipe(t)))
+	expect(t, "the build", run(t, on(t, chip, "exec", "--volume", "ws:/work", "--cwd", "/work", "make")), counted(9)+"kept\nempty\n")
 }
