@@ -6,7 +6,7 @@ No confirmed write was lost. Eleven faults were found: three are mended, three a
 ## What broke
 | fault | in 0.3.0 | outcome |
 |---|---|---|
-| The recipe for a build in a volume copies with `cp -Ru`, which dates every file anew in no order. Stale objects of a local build then pass for up to date: 6 and 7 of 9 were old, with status 0. A new mode is not copied | no recipe | **Open.** The manual says to begin with a clean folder. Untried: keep the times, and touch only what replaces a file of the volume |
+| The recipe for a build in a volume copies with `cp -Ru`, which dates every file anew in no order. Stale objects of a local build then pass for up to date: 6 and 7 of 9 were old, with status 0. A new mode is not copied | no recipe | Mended: the recipe copies oldest first |
 | `cp JOB:. saved` from an absent folder gives bytes that the host has replaced, and lacks its new file, with status 0 and no word | also | **Open.** The manual says whose view it is, and the command should too |
 | Ctrl-C or `--timeout` of `exec --in` on an absent folder says that the chip does not answer. After Ctrl-C the visitor stays in `jobs`, with no process. The words are the same for a job whose server is stopped, and a shell on a terminal loses its client | only the latter | **Open** |
 | With a stopped server, `jobs` shows `blocked` after 17 s, where the manual said two | not within 60 s | The manual has the figure |
