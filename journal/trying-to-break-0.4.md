@@ -1,7 +1,7 @@
 # Trying to break 0.4.0
 
 A tester who wrote none of the code used the real programs from the manual, on a saturated machine. The folders and streams were first tried on a merge of their branches, and then on main.
-No confirmed write was lost. Eleven faults were found: three are mended, three are meant or were wrong only in the manual, and five are open. One of those gives a wrong build with status 0.
+No confirmed write was lost. Eleven faults were found: four are mended, three are meant or were wrong only in the manual, and four are open.
 
 ## What broke
 | fault | in 0.3.0 | outcome |
