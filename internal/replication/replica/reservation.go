@@ -60,7 +60,7 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 func (v *saver) claim(p *progress) Claim {
 	seats := v.room.seats
 	c := Claim{
-		Files: seats*(v.savedFiles(p)+2*v.unproven(p)+v.chunkSurcharge(p)) + (seats-1)*p.chunks.Added,
+		Files: seats*(v.savedFiles(p)+2*v.unproven(p)+v.chunkSurcharge(p)) + (seats-1)*v.newChunks(p),
 		Owed:  v.owed, Spare: max(v.awaited, min(v.live, p.hints.Size)), Wanted: v.lacks,
 	}
 	if v.room.isLong(v.entered) {
@@ -83,7 +83,10 @@ func (v *saver) chunkSurcharge(p *progress) int64 {
 }
 
 // chunkBytes is at most what the machine's chunks take of each seat's disk.
-func (v *saver) chunkBytes(p *progress) int64 { return v.store.Log.Base.ChunkBytes + p.chunks.Added }
+func (v *saver) chunkBytes(p *progress) int64 { return v.store.Log.Base.ChunkBytes + v.newChunks(p) }
+
+// newChunks is the bytes of those that the log's base does not name yet, and that no backup has.
+func (v *saver) newChunks(p *progress) int64 { return v.syncingChunks + p.chunks.Added }
 
 // beside is what a checkpoint must fit beside: the host's other claims, and what this kernel's own backups lack of the last.
 func (v *saver) beside() Claim { return v.room.others.Join(Claim{Owed: v.owed}) }
@@ -141,7 +144,7 @@ func (v *saver) couldDropGarbage(p *progress) bool {
 
 // couldSaveFiles reports that files wait to grow or to be written over, or soon would, and that a checkpoint would show how little room they take.
 func (v *saver) couldSaveFiles(p *progress) bool {
-	if worthwhile := v.unproven(p) > p.hints.Files/leastLasting || v.swollenSince != 0 && v.swelling(p) > 0; !worthwhile || !v.room.short() && !v.outswells(p) {
+	if worthwhile := v.unproven(p) > p.hints.Files/leastLasting || v.swollenSince != 0 && v.unproven(p) > 0; !worthwhile || !v.room.short() && !v.outswells(p) {
 		return false
 	}
 	_, fits := v.choose(p, v.beside())

@@ -57,6 +57,8 @@ type saver struct {
 	saving *ledger
 	// syncing is set once that checkpoint has been written, until the log has been truncated behind it.
 	syncing *chainSync
+	// syncingChunks is the bytes of chunks that it adds meanwhile. The engine no longer counts them, and the log does not yet.
+	syncingChunks int64
 	// ticket opens when all that the checkpoint rests on is stable.
 	ticket commit.Ticket
 	// spoilt says that it found no room. The machine takes its blocks for saved all the same, and so must be given up.
@@ -223,7 +225,7 @@ func (v *saver) finish(p *progress) {
 	}
 	v.heaps = v.chain.Heaps
 	v.blocks, v.live, v.size = v.chain.Count, v.chain.Live, max(v.size, p.hints.Size)
-	v.syncing = v.n.syncChain(v.store, v.chain.File, v.chain.Chunks)
+	v.syncing, v.syncingChunks = v.n.syncChain(v.store, v.chain.File, v.chain.Chunks), v.chain.Change.Added
 }
 
 // headStart is what logged begins at. Kernels that are alike would otherwise all stand still at once.
@@ -236,7 +238,7 @@ func (v *saver) overfull() bool { return v.syncing != nil && v.logged > mostLogs
 func (v *saver) truncate() {
 	v.store.Rebase(v.chain.Tip)
 	v.tail = max(0, v.logged-v.n.cfg.MaxLog/2) // less the head start
-	v.saving, v.syncing = nil, nil
+	v.saving, v.syncing, v.syncingChunks = nil, nil, 0
 }
 
 // dropChain closes the chain. If the engine is still writing to it, the writes fail unheeded.
