@@ -54,6 +54,6 @@ All were on ten cores or fewer of a host that other work kept at a load of 200 t
 That `go tool test2json` is a program of Go's: it is built on demand, and failed once when Go's cache was emptied under it. A run now builds its own.
 
 ## What is left
-- **`TestAHeapIsNotTakenForSwollenFiles`** got ENOSPC for an overwrite, in 6 of 35 runs with stalls and in none of 11 that dawdled. Two causes are mended. A third was seen once, and [is open](bugs/dj1-overwrite-is-refused-after-a-pause.md).
+- **`TestAHeapIsNotTakenForSwollenFiles`** got ENOSPC for an overwrite, in 6 of 35 runs with stalls and in none of 11 that dawdled. Two causes are mended, and it has since failed in 3 of 84. A third cause was traced once, and [is open](bugs/dj1-overwrite-is-refused-after-a-pause.md).
 - **`TestAHeldUpClientSaysWhyAndCanBeLeft`** had used 8 s of CPU in 191 s with stalls, when its hunt was stopped. Both clients still ran. It waits for the words "are paused", and a stall changes the state that Linux shows for a stopped process, so the hunt may be to blame. That was not checked.
 - **The stand-in** of run 2.

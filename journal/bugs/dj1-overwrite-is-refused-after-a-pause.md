@@ -1,4 +1,4 @@
-# dj1: an overwrite that swelled nothing got ENOSPC after a pause
+# dj1: an overwrite that swells nothing can get ENOSPC after a pause
 
 **How it showed.** `TestAHeapIsNotTakenForSwollenFiles` fills a disk of 900 MB, takes a heap of 32 MiB, and writes over a file what compresses as well as before.
 With stalls one such write failed in 2 runs of 11, and in 4 of 24 with a trace of `judgeWrites`.
@@ -16,12 +16,13 @@ With stalls one such write failed in 2 runs of 11, and in 4 of 24 with a trace o
 **Fix.** A checkpoint's new chunks count, and are claimed for, until the log has been truncated behind it (`saver.syncingChunks`).
 While rewrites are held, any bytes that no checkpoint has measured are worth one that fits (`couldSaveFiles`).
 
-**Test.** `TestChunksCountWhileTheirCheckpointIsSynced` and `TestRewritesThatAreHeldGetTheirCheckpoint`, in replica. With the fix, 36 runs of 36 passed with stalls.
+**Test.** `TestChunksCountWhileTheirCheckpointIsSynced` and `TestRewritesThatAreHeldGetTheirCheckpoint`, in replica. With the fix and the trace, 36 runs of 36 passed with stalls. Without the trace, and beside simulations for the first minute, 3 of 48 failed as before.
+Those three were not traced, so it is not known that they are the open case. 3 of 84 against 6 of 35 is a gain, and no cure.
 The two changes were not hunted apart. The most that chunks took of a seat fell from 185 MiB to 177.
 
 **Cost.** Files no longer grow into room that the backups need, so a disk is full a few MiB sooner. No format changes.
 
-**Still open.** In the fourth failure seats dropped old chains while 15 MiB of rewrites were unmeasured, so there was room for a moment, and `atMargin` rose by those bytes.
+**Still open.** The test still fails with stalls. In the fourth traced failure seats dropped old chains while 15 MiB of rewrites were unmeasured, so there was room for a moment, and `atMargin` rose by those bytes.
 A checkpoint then showed that they took next to nothing, but `atMargin` stayed. So 20 MiB more were let through at once, for which no checkpoint fitted beside the heap, and the next write was refused.
 Neither change is aimed at that. To lower `atMargin` whenever files shrink would refuse to write again what has been removed, and was not tried.
 The better way seems to be to measure a page that has left a chunk, as `vm/packing.go` measures other rewritten pages ([n161](n161-heap-is-taken-for-swollen-files.md)).
