@@ -147,9 +147,9 @@ func TestSalvageReadsAHostThatTheFirstFolderDoesNotKnow(t *testing.T) {
 	c.replace(0)
 	job := t.TempDir()
 	onHost(t, job, "echo kept >a")
-	s := begin(t, on(t, c.hosts[3], "exec", "--dir", job, compile(t, crossCompiler, "testdata/parrot.c")))
+	s := begin(t, on(t, c.hosts[3], "exec", "--dir", job, compile(t, crossCompiler, "testdata/parrot.c"), "a")) // so that the chip has it
 	s.enter("ready\n")
-	s.await("ready")
+	s.await("kept\nready")
 	_ = s.cmd.Process.Kill()
 	c.down(1, 2, 3)
 	c.putBack("backup", 0)
@@ -170,7 +170,8 @@ func TestSalvageFindsAHostThatItsMembershipLacks(t *testing.T) {
 	awaitWhole(t, c.hosts[3])
 	c.stop(1) // so that nothing is committed without the new host
 	onHost(t, job, "echo kept >a")
-	run(t, on(t, c.hosts[3], "exec", "--detach", "--dir", job, compile(t, crossCompiler, "testdata/parrot.c")))
+	run(t, on(t, c.hosts[3], "exec", "--detach", "--name", "reader", "--dir", job, compile(t, crossCompiler, "testdata/parrot.c"), "a"))
+	waitUntil(t, "the chip has the file", func() bool { return run(t, on(t, c.hosts[3], "logs", "reader")) == "kept\n" })
 	c.stop(2)
 	c.stop(3)
 	c.putBack("backup", 0)
