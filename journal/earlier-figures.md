@@ -280,3 +280,21 @@ Threaded linkers are mostly slower than under qemu-user. They and the other work
 
 On the day of a431c84b that Xeon was half as fast again, by qemu-user. 54df3ffc then made 105,000 jobs an hour in `workday` and 208,000 in `build`, in one run each, between runs of a431c84b.
 So the work in between gained about 30% beside the day, and nothing that shows on an empty chip.
+
+## 0.3.0 beside 0.2.0
+On EPYC cores, with the versions in turn: `rookery bench build --quick`, and `rookery bench workday --quick --duration 60s --seed 77`. qemu-user made 21,000 and 20,400 jobs an hour of `build`, and 24,900 and 26,600 of `workday`.
+The multiples are of the faster. Other tenants took under 2 core-seconds from each run.
+
+| | 0.2.0, at 0b1bbdee | 0.3.0, at 4fd68705 |
+|---|---|---|
+| **`workday` for 60 s,** thousand jobs an hour, with all of the day made | 70, 72, 70 | **64, 57, 60** |
+| against qemu-user | 2.6, 2.7, 2.6 | **2.4, 2.1, 2.3** |
+| p99 of the worst kind of call, ms | 399, 203, 286 | 219, 254, 233 |
+| host memory, GiB | 20.1, 19.8, 19.9 | 21.1, 20.1, 20.0 |
+| **`build`,** thousand jobs an hour | 138, 139, 141 | **114, 103, 109** |
+| against qemu-user | 6.6, 6.6, 6.7 | **5.4, 4.9, 5.2** |
+| with no translations on disk, thousand jobs an hour | 117 | 79 |
+
+One run of `rookery bench survive` on 0.3.0 struck 60 instances, and all of its 20 builds were right.
+
+The fixes were not timed one by one. Those that add round trips are [each `open` in a folder](when-a-cached-name-is-valid.md), and [each call on a file that `rookery riscv64` inherits](one-file-two-roads.md).
