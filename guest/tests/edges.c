@@ -20,6 +20,37 @@ static char *by_proc(int fd) {
     return path;
 }
 
+HELPER(exit_7) { return 7; }
+
+/* What a path of /proc allows does not depend on how often the descriptor was itself opened by one. */
+CASE(calls_by_the_path_of_a_reopened_descriptor) {
+    static const int modes[] = {O_RDONLY, O_WRONLY, O_RDWR, O_PATH};
+    for (int i = 0; i < 2 * 4 * 3; i++) {
+        int removed = i % 2, mode = modes[i / 2 % 4], depth = i / 8;
+        int made = OK(open("file", O_RDWR | O_CREAT | O_TRUNC, 0600)), fd = OK(open("file", mode));
+        OK(write(made, "abc", 3));
+        if (removed) OK(unlink("file"));
+        while (depth--) fd = OK(open(by_proc(fd), mode));
+        struct stat st;
+        OK(truncate(by_proc(fd), 1));
+        OK(chmod(by_proc(fd), 0640));
+        OK(chown(by_proc(fd), getuid(), -1));
+        OK(utimensat(AT_FDCWD, by_proc(fd), (struct timespec[]){{1, 0}, {2, 0}}, 0));
+        OK(access(by_proc(fd), R_OK | W_OK));
+        OK(stat(by_proc(fd), &st));
+        CHECK(st.st_size == 1 && (st.st_mode & 0777) == 0640 && st.st_mtime == 2);
+        OK(open(by_proc(fd), (mode == O_PATH ? O_RDONLY : mode) | O_TRUNC));
+        OK(fstat(made, &st));
+        CHECK_EQ(st.st_size, 0);
+    }
+    int program = OK(open(self, O_RDONLY)), copy = OK(open("copy", O_WRONLY | O_CREAT, 0700));
+    char bytes[1 << 16];
+    for (ssize_t size; (size = OK(read(program, bytes, sizeof bytes)));) CHECK_EQ(write(copy, bytes, size), size);
+    int named = OK(open(by_proc(copy), O_PATH));
+    OK(close(copy));
+    EXITS(CHILD(1, execl(by_proc(named), self, "exit_7", NULL)), 7);
+}
+
 /* ---- CPU time ---- */
 
 static long system_us(void) {

@@ -96,7 +96,7 @@ func (op identify) Apply(_ *node.Task, d *caps.Description) (any, error) {
 // EditOpen is the Operation that edits an open file's inode.
 type EditOpen struct {
 	Edit Edit
-	// ByPath says that the capability was named in a path, and so may be one that O_PATH made.
+	// ByPath says that the capability was named in a path. Its rights then count only if it is lent.
 	ByPath bool
 
 	ask  node.Ask
@@ -169,7 +169,7 @@ func (e *EditOpen) refusal(d *caps.Description) error {
 	_, resizable := d.File().(Resizable)
 	_, isInherited := d.File().(*inherited)
 	isRegular := inTree || resizable || isInherited
-	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && (!d.Cap.Derived || d.Cap.Dormant.Has(caps.MayWrite))
+	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && (!d.Cap.Lent() || d.Cap.Dormant.Has(caps.MayWrite))
 	switch e.Edit.(type) {
 	case Resize:
 		if !mayWrite || !isRegular {

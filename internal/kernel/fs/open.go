@@ -311,7 +311,7 @@ func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
 		derive.Dormant = p.via.Offers()
 	}
 	if flags&abi.O_TRUNC != 0 && (p.found.Type == abi.S_IFREG || p.found.Type == foreign) {
-		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}, ByPath: p.via.PathOnly}, derive})
+		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}, ByPath: true}, derive})
 	}
 	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &derive)
 }

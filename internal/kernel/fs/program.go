@@ -92,7 +92,7 @@ func (o *OpenProgram) open(t *node.Task) error {
 	switch {
 	case p.found.Type == abi.S_IFLNK:
 		return abi.ELOOP
-	case p.found.Type != abi.S_IFREG, p.via.Derived && !p.via.Offers().Has(caps.MayRead|caps.MayMap), p.restricted(abi.MS_NOEXEC):
+	case p.found.Type != abi.S_IFREG, p.via.Lent() && !p.via.Offers().Has(caps.MayRead|caps.MayMap), p.restricted(abi.MS_NOEXEC):
 		return abi.EACCES
 	}
 	if o.name == "" {
