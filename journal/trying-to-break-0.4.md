@@ -11,9 +11,9 @@ No confirmed write was lost. Eleven faults were found: four are mended, three ar
 | Ctrl-C or `--timeout` of `exec --in` on an absent folder says that the chip does not answer. After Ctrl-C the visitor stays in `jobs`, with no process. The words are the same for a job whose server is stopped, and a shell on a terminal loses its client | only the latter | **Open** |
 | With a stopped server, `jobs` shows `blocked` after 17 s, where the manual said two | not within 60 s | The manual has the figure |
 | A process that a job leaves goes on writing the client's folder after the job was collected, and the background server stays. The manual denied both | with `--state` only | It is meant, and `TestAProcessThatOutlivesItsJobKeepsItsFolder` wants it. The manual is corrected |
-| `truncate` of `/proc/self/fd/N` gives `EINVAL` for a removed file, if N was itself opened through `/proc` for reading | also | **Open** |
+| `truncate` of `/proc/self/fd/N` gives `EINVAL` for a removed file, if N was itself opened through `/proc` for reading | also | Mended: only what `cap_derive` has made limits a call by its path. `O_TRUNC` and `execve` had the same fault. `Guests/edges/calls_by_the_path_of_a_reopened_descriptor` |
 | A job waits for a watchdog's `sleep`, or for a server with a timer and a log in the folder. If stderr was no terminal, nothing said why | it gave up | The wait is meant. Not tried again on the last build |
-| `riscv64` does not say why it refuses a program of the host's that the image lacks, such as `m4` | not tried | **Open** |
+| `riscv64` does not say why it refuses a program of the host's that the image lacks, such as `m4` | not tried | Mended for every program of another architecture: `TestNoProgramOfTheHostsIsSwappedForTheImages` |
 | The background server kept the `ulimit` of its first client, so a later job failed with `EFBIG` | no | Mended |
 | `logs -f` blamed full output for a wait in `fstat` of stdin | no such wait | Mended |
 | `riscv64` refused `tar`, `gzip`, `getconf`, `flock` and `patch` | not refused | Mended: `TestTheImagesArchiversAndSmallToolsStandIn` |

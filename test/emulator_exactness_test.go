@@ -45,8 +45,9 @@ func TestNoProgramOfTheHostsIsSwappedForTheImages(t *testing.T) {
 		`$Q /usr/bin/` + crossCompiler + ` exit 0`:                                 {"is the host's program", "\n126\n"},
 		`$Q ` + crossCompiler + ` exit 0`:                                          {"is the host's program", "\n126\n"},
 		starter + `$Q start /usr/bin/` + crossCompiler + ` exit 0`:                 {"is the host's program", "\n9\n"},
-		starter + `ln -s /usr/bin/` + crossCompiler + ` cc; $Q start cc exit 0`:    {"9\n"},
-		starter + `cp /usr/bin/` + crossCompiler + ` .; $Q start ` + crossCompiler: {"9\n"},
+		starter + `ln -s /usr/bin/` + crossCompiler + ` cc; $Q start cc exit 0`:    {"is the host's program", "\n9\n"},
+		starter + `cp /usr/bin/` + crossCompiler + ` .; $Q start ` + crossCompiler: {"is an ELF file for", "\n9\n"},
+		starter + `$Q start /usr/bin/cat`:                                          {"/usr/bin/cat is the host's program", "\n9\n"}, // which this image lacks
 		starter + `$Q start /usr/bin/only-in-the-image exit 3`:                     {"3\n"},
 		starter + `$Q start /usr/bin/seq exit 4`:                                   {"4\n"},
 	} {

@@ -68,12 +68,18 @@ func (c Context) Running(program Node) Context {
 	return c.with(&hostRoot{sysroot: c.Mounts.host.sysroot, ofImage: program.Type != 0 && program.Volume.Kind == Image})
 }
 
+// IsHostTool reports whether a path is where the host installs its programs.
+func (c *Context) IsHostTool(program string) bool {
+	dir, _ := path.Split(program)
+	return c.HasHostRoot() && slices.Contains(toolDirectories, dir)
+}
+
 // ImageTool returns the path of the image's program that has the name of one which is installed on the host, or "".
 func (c *Context) ImageTool(n *node.Node, program string) string {
-	dir, name := path.Split(program)
-	if !c.HasHostRoot() || !slices.Contains(toolDirectories, dir) {
+	if !c.IsHostTool(program) {
 		return ""
 	}
+	_, name := path.Split(program)
 	for _, dir := range toolDirectories {
 		if _, kind := imageSystemFile(n, dir+name, true); kind == image.Regular {
 			return dir + name

@@ -148,17 +148,21 @@ func (e *executable) parse(t *node.Task) (*elfLayout, error) {
 	return l, nil
 }
 
+func (e *executable) foreign(machine uint16) *LoadError {
+	name := machineNames[machine]
+	if name == "" {
+		name = "another architecture"
+	}
+	return &LoadError{Errno: abi.ENOEXEC, Reason: fmt.Sprintf("%s is an ELF file for %s; build it for riscv64", e.Source.Path, name)}
+}
+
 func (e *executable) checkHeader(header []byte) error {
 	kind, machine, count := le.Uint16(header[16:]), le.Uint16(header[18:]), le.Uint16(header[56:])
 	switch {
 	case string(header[:4]) != elfMagic:
 		return e.corrupt("it does not start as one")
 	case machine != elfRISCV || header[4] != 2 || header[5] != 1:
-		name := machineNames[machine]
-		if name == "" {
-			name = "another architecture"
-		}
-		return &LoadError{Errno: abi.ENOEXEC, Reason: fmt.Sprintf("%s is an ELF file for %s; build it for riscv64", e.Source.Path, name)}
+		return e.foreign(machine)
 	case kind != elfExecutable && kind != elfShared:
 		return &LoadError{Errno: abi.ENOEXEC, Reason: e.Source.Path + " is an ELF file but not a program; link it first"}
 	case le.Uint16(header[54:]) != elfSegmentSize || count > mostSegments:

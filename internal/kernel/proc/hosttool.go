@@ -2,7 +2,6 @@ package proc
 
 import (
 	"bytes"
-	"cmp"
 	"path"
 	"slices"
 
@@ -19,7 +18,7 @@ type toolSearch struct {
 }
 
 // standIn returns the path of the image's program that runs in the place of one which was built for the host, or "".
-// Its errors are ErrWait, and a *LoadError if the image has one of that name which may not stand in.
+// Its errors are ErrWait, and a *LoadError if it is installed on the host and nothing may stand in.
 //
 // A tool is known by its path. A copy that a guest starts is known by its bytes. To compare it with every tool would
 // fetch them all, so it must be a shell, or have the tool's name for its own or for its first argument.
@@ -27,9 +26,9 @@ func (l *loader) standIn(t *node.Task, a *Attributes, files *caps.Table) (string
 	namesakes := []string{a.FS.ImageTool(t.Node, l.path), a.FS.ImageTool(t.Node, l.program.Source.Path)}
 	if i := slices.IndexFunc(namesakes, fs.IsStandardTool); i >= 0 {
 		return namesakes[i], nil
-	} else if cmp.Or(namesakes...) != "" {
+	} else if a.FS.IsHostTool(l.path) || a.FS.IsHostTool(l.program.Source.Path) {
 		return "", &LoadError{Errno: abi.ENOEXEC, Withheld: true, Reason: l.path + " is the host's program, which cannot run on the chip. " +
-			"The image's stand in only for shells and standard utilities: to use its other programs, see `rookery run --image`"}
+			"The image's stand in only for the shells and standard utilities that it has: to use its other programs, see `rookery run --image`"}
 	} else if l.guardian == nil {
 		return "", nil
 	}

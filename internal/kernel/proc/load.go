@@ -146,6 +146,10 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 			} else if tool != "" && tool != l.path { // after a pivot_root, the image is out of reach
 				l.close(t.Node, &l.program)
 				l.path, elf = tool, false
+			} else if a.FS.HasHostRoot() {
+				failure := l.program.foreign(le.Uint16(head[18:]))
+				failure.Withheld = true
+				return nil, failure
 			}
 		}
 	}
