@@ -11,6 +11,7 @@ import (
 
 	control "rookery/internal/control/chip"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 )
 
@@ -52,7 +53,7 @@ func TestUsersOwnTheirJobs(t *testing.T) {
 	c := must(control.Connect(within(t, 1), addresses[2], keys+"/bob"))(t)
 	_, asked := instance.Query(within(t, 1), c.Instances(), 0)
 	for what, err := range map[string]error{"kill": c.Kill(0), "cut": c.Cut(0), "down": c.Down(within(t, 1)), "a tunnel": asked} {
-		if !strings.Contains(fmt.Sprint(err), "administrator") && !errors.Is(err, instance.ErrRefused) {
+		if !strings.Contains(fmt.Sprint(err), "administrator") && !errors.Is(err, hostnet.ErrRefused) {
 			t.Errorf("%s with a user's key gave %v", what, err)
 		}
 	}

@@ -28,7 +28,7 @@ var inAnyOrder = []string{
 
 var (
 	multikernel = []string{"rookery/internal/kernel"}
-	survival    = []string{"rookery/internal/replication/replica", "rookery/internal/replication/instance"}
+	survival    = []string{"rookery/internal/replication/replica", "rookery/internal/replication/instance", "rookery/internal/replication/hostnet"}
 )
 
 func under(path string, roots []string) bool {

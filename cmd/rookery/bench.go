@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/harness/bench"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/store"
 )
 
@@ -152,7 +152,7 @@ func findBinaryAndStore(o *bench.Options) (err error) {
 // forBench returns the image, and the other flags for `rookery up`, with a benchmark's defaults.
 func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
 	d, _ := f.description() // the command has checked it
-	flags = []string{"--durability", string(cmp.Or(d.Durability, instance.Power))}
+	flags = []string{"--durability", string(cmp.Or(d.Durability, hostnet.Power))}
 	if f.cmd.Flags().Changed("kernels") {
 		flags = append(flags, "--kernels", strconv.Itoa(f.kernels))
 	} else if f.file == "" {

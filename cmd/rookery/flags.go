@@ -16,7 +16,7 @@ import (
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/client"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/store"
 )
@@ -50,7 +50,7 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	must(cmd.RegisterFlagCompletionFunc("chip", cobra.FixedCompletions(chips.Names(), cobra.ShellCompDirectiveDefault)))
 	must(cmd.RegisterFlagCompletionFunc("image", completeImages))
 	must(cmd.RegisterFlagCompletionFunc("durability",
-		cobra.FixedCompletions([]string{string(instance.Power), string(instance.Crash)}, cobra.ShellCompDirectiveNoFileComp)))
+		cobra.FixedCompletions([]string{string(hostnet.Power), string(hostnet.Crash)}, cobra.ShellCompDirectiveNoFileComp)))
 	return f
 }
 

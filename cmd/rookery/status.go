@@ -14,7 +14,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/observe/insight"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 )
 
 func init() { commands = append(commands, statusCommand) }
@@ -148,11 +148,11 @@ func describeClocks(s chip.Status) (lines []string) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Clocks.Hosts)) {
 		lines = append(lines, fmt.Sprintf("host %s: its clock is %s the chip's, which follows the other hosts: set it right",
-			name, instance.AheadOrBehind(s.Clocks.Hosts[name])))
+			name, hostnet.AheadOrBehind(s.Clocks.Hosts[name])))
 	}
 	if s.Clocks.Lead > 0 {
 		lines = append(lines, fmt.Sprintf("the guests' clock is %s the host's, which was set back: it runs slow until they meet",
-			instance.AheadOrBehind(s.Clocks.Lead)))
+			hostnet.AheadOrBehind(s.Clocks.Lead)))
 	}
 	return lines
 }

@@ -13,7 +13,7 @@ import (
 	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 )
 
 func init() { commands = append(commands, userCommand) }
@@ -38,7 +38,7 @@ func addUser(ctx context.Context, c *chip.Chip, args []string) error {
 	if len(c.Hosts) == 0 {
 		return errors.New("users come in by a host's port, and this chip has none: start one with `rookery host`, as docs/users.md shows")
 	}
-	key, user, err := instance.NewUserKey(c.Key, name)
+	key, user, err := hostnet.NewUserKey(c.Key, name)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func userListCommand() *cobra.Command {
 // checkAdministrator spares a user the refusal of each host in turn.
 func checkAdministrator(c *chip.Chip) error {
 	if c.User() != "" {
-		return instance.ErrNotAdministrator
+		return hostnet.ErrNotAdministrator
 	}
 	return nil
 }

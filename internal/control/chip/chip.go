@@ -31,7 +31,7 @@ import (
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/release"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
@@ -97,7 +97,7 @@ func (c *Chip) Files() Files {
 }
 
 // plan checks that this host can run a chip, and finds its image. It writes no state.
-func plan(state string, opts Options, durability instance.Durability) (c *Chip, err error) {
+func plan(state string, opts Options, durability hostnet.Durability) (c *Chip, err error) {
 	c = &Chip{Dir: statedir.Dir{Description: opts.Description, ImageName: opts.Image, Store: opts.Store, Build: release.Version(), BinaryID: hostfile.Build()}}
 	if c.Durability == "" {
 		c.Durability = durability

@@ -3,7 +3,7 @@ package chip
 import (
 	"time"
 
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 )
 
 // Clocks tells which clocks are more than a second from the chip's date.
@@ -16,14 +16,14 @@ type Clocks struct {
 
 func clocksOf(instances []InstanceStatus) (c Clocks) {
 	for _, inst := range instances {
-		if inst.clockAhead.Abs() > instance.ClockTolerance {
+		if inst.clockAhead.Abs() > hostnet.ClockTolerance {
 			if c.Hosts == nil {
 				c.Hosts = map[string]time.Duration{}
 			}
 			c.Hosts[inst.Host] = inst.clockAhead
 		}
 		for _, k := range inst.leads {
-			if k.Lead > instance.ClockTolerance {
+			if k.Lead > hostnet.ClockTolerance {
 				c.Lead = max(c.Lead, k.Lead)
 			}
 		}
@@ -33,7 +33,7 @@ func clocksOf(instances []InstanceStatus) (c Clocks) {
 
 // Skew makes a host's clock seem so far ahead to the chip and its clients, in place of any earlier skew.
 func (c *Chip) Skew(host int, d time.Duration) error {
-	return c.changeNetwork(nil, func(f *instance.Faults) {
+	return c.changeNetwork(nil, func(f *hostnet.Faults) {
 		if f.Skew == nil {
 			f.Skew = map[int]time.Duration{}
 		}

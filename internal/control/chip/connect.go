@@ -11,7 +11,7 @@ import (
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/release"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
@@ -20,7 +20,7 @@ import (
 )
 
 // A machine that is no host learns what the chip is from one host, and from then on depends on none in particular.
-// Its Here is instance.Outside, so every RPC is another host's. Its State is only for the counters.
+// Its Here is hostnet.Outside, so every RPC is another host's. Its State is only for the counters.
 
 // Connect returns the chip that has a host at one of some addresses, which are separated by commas.
 func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
@@ -28,7 +28,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Chip{Dir: statedir.Dir{Here: instance.Outside, Key: key, Build: release.Version()}, flags: fmt.Sprintf("--connect %s --key %s", addresses, keyFile)}
+	c := &Chip{Dir: statedir.Dir{Here: hostnet.Outside, Key: key, Build: release.Version()}, flags: fmt.Sprintf("--connect %s --key %s", addresses, keyFile)}
 	c.KeyFile = keyFile
 	for address := range strings.SplitSeq(addresses, ",") {
 		c.Hosts = append(c.Hosts, config.Host{Name: address, Address: address})
@@ -104,9 +104,9 @@ func (c *Chip) FollowHosts(ctx context.Context) error {
 }
 
 // faults returns those in force. Every host has them all.
-func (c *Chip) faults(ctx context.Context) (f instance.Faults, err error) {
+func (c *Chip) faults(ctx context.Context) (f hostnet.Faults, err error) {
 	if !c.IsOutside() {
-		return instance.CurrentFaults(c.Instances())
+		return hostnet.CurrentFaults(c.Instances())
 	}
 	err = c.peers().onAnyHost(func(host int) error {
 		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)

@@ -10,6 +10,7 @@ import (
 
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
@@ -32,7 +33,7 @@ func TestFilesFromOutsideWaitForTheHosts(t *testing.T) {
 			calls <- struct{}{}
 		}
 	}()
-	c := &Chip{Dir: statedir.Dir{Here: instance.Outside, Key: make([]byte, 32), State: t.TempDir()}}
+	c := &Chip{Dir: statedir.Dir{Here: hostnet.Outside, Key: make([]byte, 32), State: t.TempDir()}}
 	c.Cores, c.Hosts = []config.CoreType{{Count: 1}}, []config.Host{{Name: "a", Address: listener.Addr().String()}}
 	if c.Store, err = store.Open(t.TempDir()); err != nil {
 		t.Fatal(err)
@@ -59,7 +60,7 @@ func TestACommandOutsideLearnsOfARestore(t *testing.T) {
 	caller := func(hosts int, known ...members.Decree) *Chip {
 		chips := rpcServers(t, 4, 4)
 		for _, c := range chips[:hosts] {
-			check(t, instance.SaveMembership(c.Instances(), []members.Decree{restored}))
+			check(t, hostnet.SaveMembership(c.Instances(), []members.Decree{restored}))
 		}
 		c := outsider(t, chips[0])
 		c.Instances().Knowing(known)
@@ -115,7 +116,7 @@ func TestACommandTeachesNoHostADecree(t *testing.T) {
 func TestAWaitForAHostEndsAtARestore(t *testing.T) {
 	chips := rpcServers(t, 4, 4)
 	for _, c := range chips {
-		check(t, instance.SaveMembership(c.Instances(), []members.Decree{{Mark: "restored"}}))
+		check(t, hostnet.SaveMembership(c.Instances(), []members.Decree{{Mark: "restored"}}))
 	}
 	caller := outsider(t, chips[0])
 	caller.Instances().Knowing([]members.Decree{{Wish: members.Wish{Host: 3, Name: "d"}}})

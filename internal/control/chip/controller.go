@@ -14,7 +14,7 @@ import (
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/parallel"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
@@ -83,7 +83,7 @@ func (s *controller) run(ctx context.Context, first bool) {
 // SaveMembership is part of members.Storage, as are SaveVote and Misses.
 func (s *controller) SaveMembership(r *members.Membership) error {
 	old := s.chip.Membership()
-	if err := instance.SaveMembership(s.chip.Instances(), r.Decrees()); err != nil {
+	if err := hostnet.SaveMembership(s.chip.Instances(), r.Decrees()); err != nil {
 		return err
 	}
 	s.shun(members.Vote{})
@@ -110,7 +110,7 @@ func (s *controller) SaveMembership(r *members.Membership) error {
 func (s *controller) SaveVote(v members.Vote) error {
 	err := s.chip.writeVote(v)
 	if err == nil && s.shun(v) { // before the vote is counted
-		instance.Announce(s.saveAdvice())
+		hostnet.Announce(s.saveAdvice())
 	}
 	return err
 }
@@ -139,17 +139,17 @@ func (s *controller) shun(v members.Vote) bool {
 
 // saveAdvice writes what the instances are to know, and returns the chip to announce it to. If that fails the disk is
 // full, and they have stopped anyway.
-func (s *controller) saveAdvice() instance.Chip {
+func (s *controller) saveAdvice() hostnet.Chip {
 	chip := s.chip.Instances()
 	s.advising.Lock()
 	defer s.advising.Unlock()
-	if instance.SaveAdvice(chip, s.advice()) != nil {
+	if hostnet.SaveAdvice(chip, s.advice()) != nil {
 		time.AfterFunc(heartbeatEvery, s.announceSoon)
 	}
 	return chip
 }
 
-func (s *controller) advice() (a instance.Advice) {
+func (s *controller) advice() (a hostnet.Advice) {
 	for _, host := range s.chip.Layout().Members() {
 		if s.ailmentOf(host) != "" {
 			a.Ailing = append(a.Ailing, host)
@@ -174,7 +174,7 @@ const announceEvery = 10 * time.Second
 
 // announce never waits for an instance that is paused, which finds the call when it wakes.
 func (s *controller) announce(ctx context.Context) {
-	var told instance.Advice
+	var told hostnet.Advice
 	again := time.NewTicker(announceEvery)
 	defer again.Stop()
 	for decrees := -1; ; {
@@ -182,14 +182,14 @@ func (s *controller) announce(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-again.C:
-			go instance.Announce(s.chip.Instances())
+			go hostnet.Announce(s.chip.Instances())
 			continue
 		case <-s.changed:
 		}
 		advice, chip := s.advice(), s.saveAdvice()
 		if chip.Membership().Len() != decrees || !slices.Equal(advice.Ailing, told.Ailing) || !slices.Equal(advice.Shunned, told.Shunned) {
 			_, _ = s.chip.SupervisorProcess().Signal(supervisor.LookAgain) // it looks by itself too
-			go instance.Announce(chip)
+			go hostnet.Announce(chip)
 			told, decrees = advice, chip.Membership().Len()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 )
@@ -36,7 +37,7 @@ func TestCountsDoNotFallAmongManyStatuses(t *testing.T) {
 }
 
 func TestCountsOutsideStartAfreshAfterARestore(t *testing.T) {
-	c := &Chip{Dir: statedir.Dir{State: t.TempDir(), Here: instance.Outside, Founders: []string{"founder"}}}
+	c := &Chip{Dir: statedir.Dir{State: t.TempDir(), Here: hostnet.Outside, Founders: []string{"founder"}}}
 	c.Cores, c.Hosts = []config.CoreType{{Count: 3}}, make([]config.Host, 3)
 	show := func(state string, commits, want uint64) {
 		t.Helper()

@@ -11,7 +11,7 @@ import (
 
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/wait"
 )
@@ -37,7 +37,7 @@ func readdressed(hosts, file []config.Host) []config.Host {
 // and to an address that is new: one that is merely out of date must not undo a `hosts add`.
 func (c *Chip) noteMoves(file []config.Host) {
 	r, all := c.Membership(), c.AllHosts()
-	filed, moves := map[string]string{}, map[int]instance.Move{}
+	filed, moves := map[string]string{}, map[int]hostnet.Move{}
 	maps.Copy(filed, c.Filed)
 	maps.Copy(moves, c.Moves)
 	for _, h := range file {
@@ -48,7 +48,7 @@ func (c *Chip) noteMoves(file []config.Host) {
 		case r.Wish(host).Address == h.Address:
 			delete(moves, host)
 		case r.Wish(host).Address != "" && !slices.ContainsFunc(r.Decrees(), wished):
-			moves[host] = instance.Move{Address: h.Address, After: r.Len()}
+			moves[host] = hostnet.Move{Address: h.Address, After: r.Len()}
 		}
 		filed[h.Name] = h.Address
 	}
@@ -56,12 +56,12 @@ func (c *Chip) noteMoves(file []config.Host) {
 }
 
 // publishAddresses puts the chip file's addresses, and some moves, in force for all processes of this host.
-func (c *Chip) publishAddresses(moves map[int]instance.Move) error {
+func (c *Chip) publishAddresses(moves map[int]hostnet.Move) error {
 	var founders []string
 	for _, h := range c.Hosts {
 		founders = append(founders, h.Address)
 	}
-	return instance.PublishAddresses(c.Instances(), founders, moves)
+	return hostnet.PublishAddresses(c.Instances(), founders, moves)
 }
 
 // followMoves is for a host that has been away. It cannot tell whether a decree that it learns is later than its chip file, or old news.
@@ -83,7 +83,7 @@ func (c *Chip) learnMoves(ctx context.Context, r *members.Membership, file []con
 		return true
 	}
 	others := c.Others(c.Here)
-	heard, moves := c.peers().greetings(ctx, others), map[int]instance.Move{}
+	heard, moves := c.peers().greetings(ctx, others), map[int]hostnet.Move{}
 	maps.Copy(moves, c.Instances().Moves)
 	learnt := false
 	for _, g := range heard {
@@ -105,7 +105,7 @@ func (c *Chip) adopt(record greeting, name string) (bool, error) {
 	file := c.Hosts
 	c.Hosts, c.Filed, c.Moves = readdressed(record.Description.Hosts, file), record.Filed, record.Moves
 	if len(record.Decrees) > c.Membership().Len() {
-		if err := instance.SaveMembership(c.Instances(), record.Decrees); err != nil {
+		if err := hostnet.SaveMembership(c.Instances(), record.Decrees); err != nil {
 			return false, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/wait"
 )
@@ -73,25 +74,25 @@ func (c *Chip) Cut(ids ...int) error {
 	if layout := c.Layout(); 2*len(ids) > layout.Kernels && !slices.ContainsFunc(ids, layout.IsKeeper) {
 		ids = slices.Concat(ids, c.All()[layout.Kernels:])
 	}
-	return c.changeNetwork(ids, func(f *instance.Faults) { f.Cuts = append(f.Cuts, ids) })
+	return c.changeNetwork(ids, func(f *hostnet.Faults) { f.Cuts = append(f.Cuts, ids) })
 }
 
 // Mute drops all that these instances send to the others, and lets them hear: a one-way cut.
 func (c *Chip) Mute(ids ...int) error {
-	return c.changeNetwork(ids, func(f *instance.Faults) { f.Mute = append(f.Mute, ids...) })
+	return c.changeNetwork(ids, func(f *hostnet.Faults) { f.Mute = append(f.Mute, ids...) })
 }
 
 // Delay holds every message between instances for so long.
 func (c *Chip) Delay(d time.Duration) error {
-	return c.changeNetwork(nil, func(f *instance.Faults) { f.Delay = d })
+	return c.changeNetwork(nil, func(f *hostnet.Faults) { f.Delay = d })
 }
 
 // Heal ends all cuts, of links too, and any delay, skew or fault of a disk.
 func (c *Chip) Heal() error {
-	return c.changeNetwork(nil, func(f *instance.Faults) { *f = instance.Faults{} })
+	return c.changeNetwork(nil, func(f *hostnet.Faults) { *f = hostnet.Faults{} })
 }
 
-func (c *Chip) changeNetwork(ids []int, change func(*instance.Faults)) error {
+func (c *Chip) changeNetwork(ids []int, change func(*hostnet.Faults)) error {
 	if err := c.CheckInstances(ids...); err != nil {
 		return err
 	}
@@ -101,18 +102,18 @@ func (c *Chip) changeNetwork(ids []int, change func(*instance.Faults)) error {
 			return err
 		}
 		change(&f)
-		return instance.SetFaults(c.Instances(), f)
+		return hostnet.SetFaults(c.Instances(), f)
 	})
 }
 
 // SlowDisk adds so much to each sync on a host.
 func (c *Chip) SlowDisk(host int, d time.Duration) error {
-	return c.changeNetwork(nil, func(f *instance.Faults) { setDelay(&f.SlowDisks, host, d) })
+	return c.changeNetwork(nil, func(f *hostnet.Faults) { setDelay(&f.SlowDisks, host, d) })
 }
 
 // SlowNetwork adds so much to each round trip between a host and another.
 func (c *Chip) SlowNetwork(host int, d time.Duration) error {
-	return c.changeNetwork(nil, func(f *instance.Faults) { setDelay(&f.SlowNetworks, host, d) })
+	return c.changeNetwork(nil, func(f *hostnet.Faults) { setDelay(&f.SlowNetworks, host, d) })
 }
 
 func setDelay(delays *map[int]time.Duration, host int, d time.Duration) {
@@ -127,5 +128,5 @@ func setDelay(delays *map[int]time.Duration, host int, d time.Duration) {
 
 // FillDisk has every write of a host's instances fail for want of room.
 func (c *Chip) FillDisk(host int) error {
-	return c.changeNetwork(nil, func(f *instance.Faults) { f.FullDisks = append(f.FullDisks, host) })
+	return c.changeNetwork(nil, func(f *hostnet.Faults) { f.FullDisks = append(f.FullDisks, host) })
 }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
@@ -49,7 +50,7 @@ func (f Files) Secure(ctx context.Context, trees ...image.Hash) error {
 
 // secureHere is one try at Secure, on a host.
 func (f Files) secureHere(ctx context.Context, trees []image.Hash) error {
-	if f.Durability == instance.Power {
+	if f.Durability == hostnet.Power {
 		if err := f.Store.Sync(); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/chip/supervisor"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
@@ -79,7 +80,7 @@ func TestAKernelAsksHostsThatWereLost(t *testing.T) {
 	chips := rpcServers(t, 4, 4)
 	h, err := chips[3].Store.Put([]byte("one"))
 	check(t, err)
-	check(t, instance.SaveMembership(chips[0].Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
+	check(t, hostnet.SaveMembership(chips[0].Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
 	if slices.Contains(chips[0].Layout().Members(), 3) {
 		t.Fatal("the host is a member")
 	}
@@ -91,7 +92,7 @@ func TestAKernelAsksHostsThatWereLost(t *testing.T) {
 func TestMembersHoldTheFilesOfAHostThatHasLeft(t *testing.T) {
 	chips := rpcServers(t, 4, 4)
 	for _, c := range chips {
-		check(t, instance.SaveMembership(c.Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}, {Wish: members.Wish{Host: 3, Name: "d"}}}))
+		check(t, hostnet.SaveMembership(c.Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}, {Wish: members.Wish{Host: 3, Name: "d"}}}))
 	}
 	isHeld := func(tree image.Hash) bool {
 		return slices.ContainsFunc(chips[:3], func(c *Chip) bool {
@@ -285,7 +286,7 @@ func outsider(t *testing.T, host *Chip) *Chip {
 	c := *host
 	s, err := store.Open(t.TempDir())
 	check(t, err)
-	c.Here, c.State, c.Store, c.owner = instance.Outside, t.TempDir(), s, nil
+	c.Here, c.State, c.Store, c.owner = hostnet.Outside, t.TempDir(), s, nil
 	return &c
 }
 

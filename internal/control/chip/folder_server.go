@@ -21,6 +21,7 @@ import (
 
 	"rookery/internal/control/chip/process"
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/folder"
 	"rookery/internal/storage/hostfile"
@@ -328,7 +329,7 @@ func (s *folderService) recordFolder(o folder.Offer, top folder.Top) {
 	err := gob.NewEncoder(&text).Encode(folderRecord{o, top})
 	if old, _ := os.ReadFile(s.site.recordPath(o.Folder)); err == nil && !bytes.Equal(old, text.Bytes()) {
 		_ = os.Mkdir(s.site.records, 0o700) // if it is missing still, the write says so
-		if s.chip.Durability == instance.Power {
+		if s.chip.Durability == hostnet.Power {
 			err = errors.Join(hostfile.Write(s.site.recordPath(o.Folder), text.Bytes()), hostfile.SyncDir(filepath.Dir(s.site.records)))
 		} else {
 			err = replaceFile(s.site.recordPath(o.Folder), text.String())

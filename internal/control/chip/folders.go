@@ -15,6 +15,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/folder"
 	"rookery/internal/storage/hostfile"
@@ -166,7 +167,7 @@ func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	}
 	if c.chip.hasLostOwnHost() {
 		outside := *c.chip
-		outside.Here, outside.Entry = instance.Outside, c.chip.Here
+		outside.Here, outside.Entry = hostnet.Outside, c.chip.Here
 		return outside.Files().Secure(ctx, trees...)
 	}
 	return c.chip.Files().Secure(ctx, trees...)

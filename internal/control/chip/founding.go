@@ -11,7 +11,7 @@ import (
 
 	"rookery/internal/control/chip/config"
 	"rookery/internal/parallel"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/image"
@@ -42,7 +42,7 @@ type greeting struct {
 	// Booted is the chip's, or before there are Founders the time by this host's clock.
 	Booted int64
 	Filed  map[string]string
-	Moves  map[int]instance.Move
+	Moves  map[int]hostnet.Move
 	// Mixed says that a backup has been copied over its folder, or that it cannot tell (starts.go).
 	Mixed bool
 	// JobBase is the chip's, or before there are Founders the one that this host was given.
@@ -170,7 +170,7 @@ func (o *rpcServer) greetAll(ctx context.Context) (heard []greeting, silent []st
 // quarrel returns why a host, which gave a greeting or an error, could never be in one chip with this.
 func (c *Chip) quarrel(name string, g greeting, err error) error {
 	switch {
-	case errors.Is(err, instance.ErrRefused):
+	case errors.Is(err, hostnet.ErrRefused):
 		return err
 	case err != nil:
 	case !g.Description.SameButForHosts(c.Description) || g.Founders == nil && !config.SameNames(g.Description.Hosts, c.Hosts):

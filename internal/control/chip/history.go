@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/storage/hostfile"
 )
@@ -94,5 +94,5 @@ func (c *Chip) giveWay(theirs outvoted) error {
 	if err := errors.Join(hostfile.Remove(c.voteFile()), hostfile.SyncDir(c.State)); err != nil {
 		return err
 	}
-	return instance.SaveMembership(c.Instances(), theirs)
+	return hostnet.SaveMembership(c.Instances(), theirs)
 }

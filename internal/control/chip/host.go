@@ -16,6 +16,7 @@ import (
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/chip/supervisor"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
@@ -142,11 +143,11 @@ func (s Share) open(state string) (c *Chip, err error) {
 	c, err = Open(state)
 	isNew := errors.Is(err, statedir.ErrNoChip)
 	if isNew {
-		if c, err = plan(state, s.Options, instance.Power); err == nil {
+		if c, err = plan(state, s.Options, hostnet.Power); err == nil {
 			c.Here, c.OwnMemory, c.archive, c.succeeds = s.Here, c.HostMemory[0], s.Archive, s.Succeeds
 		}
 	} else if err == nil {
-		err = errors.Join(cmp.Or(c.CheckBuild(), instance.CheckMembership(c.Instances()), s.agreesWith(c)), limits.Check(c.Description))
+		err = errors.Join(cmp.Or(c.CheckBuild(), hostnet.CheckMembership(c.Instances()), s.agreesWith(c)), limits.Check(c.Description))
 	}
 	if err != nil {
 		return nil, err
@@ -185,7 +186,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, err
 	}
 	if c.Founders == nil { // the folder may have waited to join another chip
-		return c, errors.Join(instance.ForgetMembership(c.Instances()), hostfile.Remove(c.voteFile()), instance.ForgetUnborn(c.State))
+		return c, errors.Join(hostnet.ForgetMembership(c.Instances()), hostfile.Remove(c.voteFile()), instance.ForgetUnborn(c.State))
 	}
 	c.Moves = c.Instances().Moves // it may have learnt some since it last started
 	c.noteMoves(s.Description.Hosts)
@@ -193,7 +194,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, err
 	}
 	if r := c.Membership(); r.Len() > 0 {
-		_ = instance.SaveMembership(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
+		_ = hostnet.SaveMembership(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
 	}
 	return c, nil
 }
@@ -247,7 +248,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 		}
 	} else {
 		if c, err = o.enrol(ctx, waiting); err == nil {
-			err = instance.BeginMembership(c.Instances())
+			err = hostnet.BeginMembership(c.Instances())
 		}
 		if s.Succeeds {
 			c.Filed = s.Filed

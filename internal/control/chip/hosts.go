@@ -13,7 +13,7 @@ import (
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/wait"
@@ -148,7 +148,7 @@ func (c *Chip) AddHost(ctx context.Context, h config.Host) (runs bool, err error
 	}
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	if _, err = c.peers().askRPCServer(ctx, host, rpc{Verb: greet}); errors.Is(err, instance.ErrRefused) {
+	if _, err = c.peers().askRPCServer(ctx, host, rpc{Verb: greet}); errors.Is(err, hostnet.ErrRefused) {
 		return false, err
 	}
 	// One that was waiting to be added closes its port for a moment as soon as it learns of that.
@@ -164,7 +164,7 @@ func (c *Chip) whoAnswers(ctx context.Context, address string) string {
 func (c *Chip) greetAt(ctx context.Context, address string) (_ greeting, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	caller := &Chip{Dir: statedir.Dir{Here: instance.Outside, Key: c.Key, Build: c.Build}}
+	caller := &Chip{Dir: statedir.Dir{Here: hostnet.Outside, Key: c.Key, Build: c.Build}}
 	caller.Hosts = []config.Host{{Name: address, Address: address}}
 	o, err := caller.ask(ctx, 0, rpc{Verb: greet})
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
@@ -34,14 +35,14 @@ func damage(t *testing.T, path, old, new string) {
 func TestADamagedMembershipIsNotBelieved(t *testing.T) {
 	c := rpcServers(t, 4, 0)[0]
 	chip := c.Instances()
-	check(t, instance.SaveMembership(chip, []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
+	check(t, hostnet.SaveMembership(chip, []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
 	damage(t, c.Path("members.json"), `"host":3`, `"host":2`)
 	if members := c.Layout().Members(); !slices.Equal(members, []int{0, 1, 2}) {
 		t.Errorf("the members are %v", members)
 	}
-	check(t, instance.CheckMembership(chip))
+	check(t, hostnet.CheckMembership(chip))
 	damage(t, c.Path("members.copy.json"), `"host":3`, `"host":2`)
-	if instance.CheckMembership(chip) == nil {
+	if hostnet.CheckMembership(chip) == nil {
 		t.Error("a host would start with no good copy")
 	}
 }
@@ -49,7 +50,7 @@ func TestADamagedMembershipIsNotBelieved(t *testing.T) {
 // As New does, the test has found no host in the folder, and writes its chip while it holds the lock.
 func TestAHostKeepsOutOfAChipThatIsBeingMade(t *testing.T) {
 	opts := Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}
-	c, err := plan(t.TempDir(), opts, instance.Crash)
+	c, err := plan(t.TempDir(), opts, hostnet.Crash)
 	check(t, err)
 	opts.Description.Hosts = []config.Host{{Name: "a", Address: "127.0.0.1:1"}}
 	opened := make(chan error, 1)
@@ -67,7 +68,7 @@ func TestAHostKeepsOutOfAChipThatIsBeingMade(t *testing.T) {
 }
 
 func TestADamagedDescriptionIsRefused(t *testing.T) {
-	c, err := plan(t.TempDir(), Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Crash)
+	c, err := plan(t.TempDir(), Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, hostnet.Crash)
 	check(t, err)
 	check(t, c.create())
 	_, err = Open(c.State)
@@ -87,7 +88,7 @@ func TestADamagedDescriptionIsRefused(t *testing.T) {
 }
 
 func TestALostDescriptionIsMadeAnew(t *testing.T) {
-	c, err := plan(t.TempDir(), Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Crash)
+	c, err := plan(t.TempDir(), Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, hostnet.Crash)
 	check(t, err)
 	check(t, c.create())
 	for _, name := range []string{"chip.json", statedir.DescriptionCopy} {
@@ -119,7 +120,7 @@ func TestAChipFileMovesAHostThatWasAdded(t *testing.T) {
 	var decrees []members.Decree
 	add := func(address string) {
 		decrees = append(decrees, members.Decree{Wish: members.Wish{Host: 3, Name: "d", Wanted: true, Address: address}})
-		check(t, instance.SaveMembership(c.Instances(), decrees))
+		check(t, hostnet.SaveMembership(c.Instances(), decrees))
 	}
 	start := func(filed, want string) {
 		t.Helper()
@@ -144,7 +145,7 @@ func TestARemovedHostsMachineMayServeAnotherChip(t *testing.T) {
 			c.Founders = []string{"of another chip"}
 		}
 	})
-	check(t, instance.SaveMembership(chips[1].Instances(), []members.Decree{
+	check(t, hostnet.SaveMembership(chips[1].Instances(), []members.Decree{
 		{Change: replica.Change{Kind: replica.Lose, Host: 0}}, {Wish: members.Wish{Host: 0, Name: "a"}},
 	}))
 	o := new(rpcServer)
@@ -171,9 +172,9 @@ func TestAnRPCEndsWhenItsHostFreezes(t *testing.T) {
 	}
 }
 
-type silentRPCServer struct{ chip instance.Chip }
+type silentRPCServer struct{ chip hostnet.Chip }
 
-func (o silentRPCServer) Chip() instance.Chip                  { return o.chip }
+func (o silentRPCServer) Chip() hostnet.Chip                   { return o.chip }
 func (silentRPCServer) Answer(ctx context.Context, _ net.Conn) { <-ctx.Done() }
 
 func TestAnRPCServerShowsLifeDuringAnRPC(t *testing.T) {
@@ -202,7 +203,7 @@ func TestReadyEndsWhenTheChipIsTakenDown(t *testing.T) {
 func TestDownStopsItsRelayLast(t *testing.T) {
 	chips := rpcServers(t, 4, 4)
 	caller := *chips[0]
-	caller.Here, caller.State, caller.Hosts = instance.Outside, t.TempDir(), slices.Clone(caller.Hosts)
+	caller.Here, caller.State, caller.Hosts = hostnet.Outside, t.TempDir(), slices.Clone(caller.Hosts)
 	for host := 1; host < len(chips); host++ {
 		caller.Hosts[host].Address = fmt.Sprintf("127.0.0.%d:1", host)
 	}
@@ -224,7 +225,7 @@ func TestDownStopsItsRelayLast(t *testing.T) {
 func TestDownGoesThroughAHostThatIsNoMember(t *testing.T) {
 	chips := rpcServers(t, 4, 4)
 	caller := *chips[0]
-	caller.Here, caller.State, caller.Hosts = instance.Outside, t.TempDir(), slices.Clone(caller.Hosts)
+	caller.Here, caller.State, caller.Hosts = hostnet.Outside, t.TempDir(), slices.Clone(caller.Hosts)
 	for host := 1; host < len(chips); host++ {
 		caller.Hosts[host].Address = fmt.Sprintf("127.0.0.%d:2", host)
 	}
@@ -267,7 +268,7 @@ func TestDownEndsHostsWhoseDisksCannotBeWritten(t *testing.T) {
 // The plan to take the host in was made before it was asked to leave, and may yet be finished.
 func TestARemovalWaitsForThePlanThatItHasOvertaken(t *testing.T) {
 	c := rpcServers(t, 3, 0, func(c *Chip) { c.Cores[0].Count = 6 })[0]
-	check(t, instance.SaveMembership(c.Instances(), []members.Decree{
+	check(t, hostnet.SaveMembership(c.Instances(), []members.Decree{
 		{Wish: members.Wish{Host: 3, Name: "d", Address: "d:1", Wanted: true}},
 		{Change: replica.Change{Kind: replica.PlanAdd, Host: 3}},
 		{Wish: members.Wish{Host: 3, Name: "d", Address: "d:1"}},
@@ -282,7 +283,7 @@ func TestARemovalWaitsForThePlanThatItHasOvertaken(t *testing.T) {
 func TestDownFindsAHostThatWasGivenAWrongAddress(t *testing.T) {
 	chips := rpcServers(t, 3, 3)
 	for _, c := range chips {
-		check(t, instance.SaveMembership(c.Instances(), []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}))
+		check(t, hostnet.SaveMembership(c.Instances(), []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}))
 	}
 	if check(t, chips[0].Down(t.Context())); !chips[1].processes().IsDown() {
 		t.Error("it goes on")
@@ -294,13 +295,13 @@ func TestDownFindsAHostWhoseWrongAddressIsGoneRound(t *testing.T) {
 	wrong := []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}
 	chips := rpcServers(t, 3, 3, func(c *Chip) {
 		if c.Here != 2 {
-			check(t, instance.SaveMembership(c.Instances(), wrong))
+			check(t, hostnet.SaveMembership(c.Instances(), wrong))
 		}
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	check(t, wait.Until(ctx, func() bool { _, found := chips[0].Instances().Detours(ctx)[1]; return found }))
-	check(t, instance.SaveMembership(chips[2].Instances(), wrong))
+	check(t, hostnet.SaveMembership(chips[2].Instances(), wrong))
 	if check(t, chips[0].Down(t.Context())); !chips[1].processes().IsDown() {
 		t.Error("it goes on")
 	}
@@ -317,7 +318,7 @@ func TestNoDecreesAreTakenFromAnotherChip(t *testing.T) {
 		if host == 0 {
 			lost = 2
 		}
-		check(t, instance.SaveMembership(c.Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: lost}}}))
+		check(t, hostnet.SaveMembership(c.Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: lost}}}))
 	}
 	silent.Clear()
 	caller := outsider(t, chips[1])

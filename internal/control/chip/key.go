@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -19,7 +19,7 @@ func LoadKey(path string) ([]byte, error) {
 			return nil, fmt.Errorf("making the chip's key: %w; name a file for it with --key", err)
 		}
 		defer os.Remove(draft.Name())
-		_, err = draft.Write(instance.NewKey())
+		_, err = draft.Write(hostnet.NewKey())
 		if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
 			err = os.Link(draft.Name(), path)
 		}
@@ -31,7 +31,7 @@ func LoadKey(path string) ([]byte, error) {
 		}
 	}
 	key, err := readKey(path)
-	if user := instance.UserOf(key).Name; user != "" {
+	if user := hostnet.UserOf(key).Name; user != "" {
 		return nil, fmt.Errorf("%s is the key of the user %s, and a host needs the chip's own", path, user)
 	}
 	return key, err
@@ -43,7 +43,7 @@ func readKey(path string) ([]byte, error) {
 	}
 	const maxKeyFile = 1 << 20
 	key, err := hostfile.ReadFileWithin(path, maxKeyFile)
-	if err == nil && len(key) != len(instance.NewKey()) && instance.UserOf(key).Name == "" {
+	if err == nil && len(key) != len(hostnet.NewKey()) && hostnet.UserOf(key).Name == "" {
 		err = fmt.Errorf("%s is not a chip's key: copy one from another host, or remove it to have one made", path)
 	}
 	return key, err

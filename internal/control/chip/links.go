@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 )
 
 // CutLink breaks the link between two hosts, or else between two instances: both ways, or only from the first to the second.
@@ -27,11 +27,11 @@ func (c *Chip) CutLink(from, to string, oneWay bool) error {
 	case first == second:
 		return errors.New("a link has two different ends")
 	}
-	links := []instance.Link{{From: first, To: second}}
+	links := []hostnet.Link{{From: first, To: second}}
 	if !oneWay {
-		links = append(links, instance.Link{From: second, To: first})
+		links = append(links, hostnet.Link{From: second, To: first})
 	}
-	return c.changeNetwork(instances, func(f *instance.Faults) {
+	return c.changeNetwork(instances, func(f *hostnet.Faults) {
 		if onHosts {
 			f.HostLinks = append(f.HostLinks, links...)
 		} else {

@@ -8,11 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/control/chip/config"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 )
 
 func TestAChipInAnotherContainerIsLeftAlone(t *testing.T) {
-	c, err := plan(t.TempDir(), Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Power)
+	c, err := plan(t.TempDir(), Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, hostnet.Power)
 	check(t, err)
 	check(t, c.create())
 	lock, err := os.Create(string(c.Process(1)) + ".lock")

@@ -13,6 +13,7 @@ import (
 
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/image"
@@ -82,7 +83,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		}
 	}
 	r.LeftOut, r.Troubles = c.gatherRunning(ctx, others, next)
-	if !c.IsOutside() && c.Membership().Len() == 0 && instance.CheckMembership(c.Instances()) != nil {
+	if !c.IsOutside() && c.Membership().Len() == 0 && hostnet.CheckMembership(c.Instances()) != nil {
 		r.Troubles = append(r.Troubles, fmt.Sprintf("%s is missing or damaged, so any host that has joined the chip may have been left out; "+
 			"run `rookery host` on another, or name a copy of its state folder", c.Path("members.json")))
 	}

@@ -13,6 +13,7 @@ import (
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/harness/stamp"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
@@ -102,7 +103,7 @@ type outcome struct {
 	Unreachable bool
 	Greeting    greeting
 	Instances   []sighting
-	Faults      instance.Faults
+	Faults      hostnet.Faults
 	Disk        DiskUsage `json:",omitzero"`
 	Room        diskRoom  `json:",omitzero"`
 	Lacking     []image.Hash

@@ -7,12 +7,12 @@ import (
 	"net"
 	"testing"
 
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/image"
 )
 
 // answerOf gives an RPC to a host that has a controller, as the administrator's or as a user's.
-func answerOf(t *testing.T, c *Chip, e rpc, pass *instance.Pass) (o struct{ Error string }) {
+func answerOf(t *testing.T, c *Chip, e rpc, pass *hostnet.Pass) (o struct{ Error string }) {
 	server := new(rpcServer)
 	server.chip.Store(c)
 	server.controller.Store(&controller{chip: c, peers: map[int]*peer{}})
@@ -29,14 +29,14 @@ func answerOf(t *testing.T, c *Chip, e rpc, pass *instance.Pass) (o struct{ Erro
 }
 
 func TestAHostRefusesFalseNumbers(t *testing.T) {
-	c, user := rpcServers(t, 3, 3)[0], &instance.Pass{Confirm: func() error { return nil }}
+	c, user := rpcServers(t, 3, 3)[0], &hostnet.Pass{Confirm: func() error { return nil }}
 	falsehoods := []rpc{{IDs: make([]int, 1<<20)}, {Depth: verify + 1}, {Known: -1}, {Known: math.MinInt}}
 	for _, number := range []int{-1, -2, math.MinInt, 1 << 20, math.MaxInt} {
 		falsehoods = append(falsehoods, rpc{IDs: []int{number}}, rpc{From: number, Hashes: []image.Hash{{1}}})
 	}
 	for _, e := range falsehoods {
 		for _, e.Verb = range []verb{feel, look, pull, keepFeeling, decide} {
-			for _, pass := range []*instance.Pass{user, nil} {
+			for _, pass := range []*hostnet.Pass{user, nil} {
 				if answerOf(t, c, e, pass).Error == "" {
 					t.Errorf("%.200s is answered", fmt.Sprintf("%+v", e))
 				}

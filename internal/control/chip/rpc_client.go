@@ -13,7 +13,7 @@ import (
 
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/wait"
 )
@@ -68,7 +68,7 @@ func (c rpcClient) call(ctx context.Context, host int, e rpc, read func(net.Conn
 	if e.Verb != greet && !c.IsOutside() && !c.anyHistory {
 		history = chip.Membership().History()
 	}
-	conn, err := instance.CallRPCServer(ctx, chip, host, history)
+	conn, err := hostnet.CallRPCServer(ctx, chip, host, history)
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()

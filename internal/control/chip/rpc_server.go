@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/wait"
 )
 
@@ -31,8 +31,8 @@ type rpcServer struct {
 	busy       sync.RWMutex // read-locked by an RPC that must be answered before the host ends
 }
 
-// Chip implements instance.RPCServer.
-func (o *rpcServer) Chip() instance.Chip { return o.chip.Load().Instances() }
+// Chip implements hostnet.RPCServer.
+func (o *rpcServer) Chip() hostnet.Chip { return o.chip.Load().Instances() }
 
 func (o *rpcServer) greeting() greeting {
 	c := o.chip.Load()
@@ -57,11 +57,11 @@ func (o *rpcServer) isFor(identity string) bool {
 	return sought != nil && identity == *sought
 }
 
-// Answer implements instance.RPCServer.
+// Answer implements hostnet.RPCServer.
 func (o *rpcServer) Answer(ctx context.Context, conn net.Conn) { o.answer(ctx, conn, nil) }
 
 // answer is given no pass for the administrator.
-func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *instance.Pass) {
+func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *hostnet.Pass) {
 	var e rpc
 	var answer outcome
 	decoder := json.NewDecoder(conn)
@@ -83,7 +83,7 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *instance.Pa
 	switch c, s := o.chip.Load(), o.controller.Load(); {
 	case err != nil:
 	case user != nil && !slices.Contains(forUsers, e.Verb):
-		err = instance.ErrNotAdministrator
+		err = hostnet.ErrNotAdministrator
 	case e.Verb == greet:
 		answer.Greeting = o.greeting()
 	case e.Verb == send:

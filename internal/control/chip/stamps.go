@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rookery/internal/harness/stamp"
+	"rookery/internal/replication/instance"
 )
 
 // A benchmark has each host keep the stamps of its own instances, and gathers them afterwards.
@@ -41,7 +42,7 @@ func (s *Stamps) Keep(ctx context.Context, keep bool) {
 // Waits gathers the timed calls that the hosts have recorded, and counts the hosts that could give none. Their ends
 // are given by this machine's clock.
 func (s *Stamps) Waits(ctx context.Context) (waits []stamp.Wait, missing int, err error) {
-	date, err := s.chip.Instances().Date(ctx)
+	date, err := instance.AskDate(ctx, s.chip.Instances())
 	if err != nil {
 		return nil, 0, err
 	}

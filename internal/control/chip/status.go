@@ -9,6 +9,7 @@ import (
 	"rookery/internal/control/chip/process"
 	"rookery/internal/machine"
 	"rookery/internal/parallel"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 )
@@ -47,11 +48,11 @@ type Status struct {
 	Failures int `json:"failures"`
 	Bears    int `json:"bears"`
 	// Counters has, for a kernel that is being taken over, the last that any status showed.
-	Counters    Counters        `json:"counters"`
-	Faults      instance.Faults `json:"faults"`
-	Blocked     []Blocked       `json:"blocked"`
-	BrokenLinks []BrokenLink    `json:"broken_links"`
-	Clocks      Clocks          `json:"clocks"`
+	Counters    Counters       `json:"counters"`
+	Faults      hostnet.Faults `json:"faults"`
+	Blocked     []Blocked      `json:"blocked"`
+	BrokenLinks []BrokenLink   `json:"broken_links"`
+	Clocks      Clocks         `json:"clocks"`
 	// Queued counts the jobs that wait for cores or memory, once for each host on which they do. It and Jobs are nil unless
 	// every kernel has told its part.
 	Queued *machine.Queued `json:"queued"`
@@ -60,7 +61,7 @@ type Status struct {
 	// Warnings say what is full.
 	Warnings []string `json:"warnings"`
 	// Durability is the one in force, which may be more than was asked for.
-	Durability instance.Durability `json:"durability"`
+	Durability hostnet.Durability `json:"durability"`
 	// Supervisor is its pid, or 0.
 	Supervisor int `json:"supervisor"`
 	// FolderServer is the pid of this host's, or 0.

@@ -9,7 +9,7 @@ import (
 
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/supervisor"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -19,7 +19,7 @@ func Temporary(opts Options) (*Chip, error) {
 	if len(opts.Description.Hosts) > 0 {
 		return nil, errHasHosts
 	}
-	c, err := plan(filepath.Join(os.TempDir(), "rookery-"+rand.Text()[:12]), opts, instance.Crash)
+	c, err := plan(filepath.Join(os.TempDir(), "rookery-"+rand.Text()[:12]), opts, hostnet.Crash)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/chip/supervisor"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/storage/hostfile"
@@ -31,7 +32,7 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 	if len(opts.Description.Hosts) > 0 {
 		return nil, errHasHosts
 	}
-	c, err := plan(state, opts, instance.Power)
+	c, err := plan(state, opts, hostnet.Power)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +117,7 @@ func (c *Chip) Up(ctx context.Context) error {
 		if !wasRunning {
 			c.CountStart()
 		}
-		if err := errors.Join(instance.SetFaults(c.Instances(), instance.Faults{}), c.processes().Resume(c.All()), c.processes().LiftHolds(), hostfile.Remove(c.Path("down"))); err != nil {
+		if err := errors.Join(hostnet.SetFaults(c.Instances(), hostnet.Faults{}), c.processes().Resume(c.All()), c.processes().LiftHolds(), hostfile.Remove(c.Path("down"))); err != nil {
 			return err
 		}
 		return c.processes().WakeSupervisor(ctx)
@@ -139,7 +140,7 @@ func (c *Chip) Up(ctx context.Context) error {
 // A failure is left to Ready, which waits: a host that is away lifts its own when it starts, and a user may lift none.
 func (c *Chip) liftOutages(ctx context.Context) {
 	if f, _ := c.faults(ctx); len(f.Cuts)+len(f.Mute)+len(f.Links)+len(f.HostLinks)+len(f.FullDisks) > 0 {
-		_ = c.changeNetwork(nil, func(f *instance.Faults) { f.Cuts, f.Mute, f.Links, f.HostLinks, f.FullDisks = nil, nil, nil, nil, nil })
+		_ = c.changeNetwork(nil, func(f *hostnet.Faults) { f.Cuts, f.Mute, f.Links, f.HostLinks, f.FullDisks = nil, nil, nil, nil, nil })
 	}
 	_ = c.everywhere(ctx, revive, c.All())
 }
@@ -283,9 +284,9 @@ func (c *Chip) downAtFormerAddresses(ctx context.Context, r *members.Membership,
 		}
 		caller := *c
 		if !c.IsOutside() { // or it would take this host's way round, whose relay calls the new address
-			caller.Here, caller.Entry = instance.Outside, c.Here
+			caller.Here, caller.Entry = hostnet.Outside, c.Here
 		}
-		caller.Moves = map[int]instance.Move{host: {Address: address, After: c.Membership().Len()}}
+		caller.Moves = map[int]hostnet.Move{host: {Address: address, After: c.Membership().Len()}}
 		if _, err := caller.ask(ctx, host, rpc{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) {
 			told, failures = true, errors.Join(failures, err)
 		}

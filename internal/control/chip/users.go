@@ -15,6 +15,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/wait"
@@ -28,7 +29,7 @@ import (
 // Such a host still greets a key that it holds, so that a new command can wait for the chip.
 
 // User is the name in the key by which the chip is reached. It is empty for the administrator.
-func (c *Chip) User() string { return instance.UserOf(c.Key).Name }
+func (c *Chip) User() string { return hostnet.UserOf(c.Key).Name }
 
 // forUsers are the RPCs that a job's client and `status` need.
 var forUsers = []verb{greet, look, feel, checkImage, lacks, receive, secure, endLeases, send}
@@ -57,7 +58,7 @@ func OutlastKeyLeases(ctx context.Context) error {
 // passes has the keys that a host holds.
 type passes struct {
 	mu   sync.Mutex
-	held map[instance.User]*heldKey
+	held map[hostnet.User]*heldKey
 }
 
 type heldKey struct {
@@ -71,35 +72,35 @@ type heldKey struct {
 	asking chan struct{} // has a token while a caller renews that
 }
 
-// AnswerUser implements instance.UserServer.
-func (o *rpcServer) AnswerUser(ctx context.Context, conn net.Conn, pass instance.Pass) {
+// AnswerUser implements hostnet.UserServer.
+func (o *rpcServer) AnswerUser(ctx context.Context, conn net.Conn, pass hostnet.Pass) {
 	o.answer(ctx, conn, &pass)
 }
 
-// Admit implements instance.UserServer.
-func (o *rpcServer) Admit(ctx context.Context, user instance.User) (instance.Pass, error) {
+// Admit implements hostnet.UserServer.
+func (o *rpcServer) Admit(ctx context.Context, user hostnet.User) (hostnet.Pass, error) {
 	c := o.chip.Load()
 	if c.Founders == nil {
-		return instance.Pass{}, errors.New("it is still waiting for the chip's other hosts")
+		return hostnet.Pass{}, errors.New("it is still waiting for the chip's other hosts")
 	}
 	if isRevoked, err := c.WasRevoked(user.PublicKey); err != nil && len(c.Hosts) == 1 { // or else the others' records serve
-		return instance.Pass{}, fmt.Errorf("%w: %w", instance.ErrRefused, err)
+		return hostnet.Pass{}, fmt.Errorf("%w: %w", hostnet.ErrRefused, err)
 	} else if isRevoked {
-		return instance.Pass{}, instance.ErrRevoked
+		return hostnet.Pass{}, hostnet.ErrRevoked
 	}
 	key := o.passes.use(ctx, c, user)
 	select {
 	case <-key.checked:
 	case <-key.good.Done():
 	case <-time.After(2 * keyPatience):
-		return instance.Pass{}, errNoKernelAnswers
+		return hostnet.Pass{}, errNoKernelAnswers
 	case <-key.inDoubt:
 		if !isClosed(key.checked) && key.good.Err() == nil {
-			return instance.Pass{}, errTooFewRecords
+			return hostnet.Pass{}, errTooFewRecords
 		}
 	}
 	confirm := func() error { return key.confirm(c, user) }
-	return instance.Pass{Good: key.good, Confirm: confirm, Mark: func(m []byte) []byte { return markAs(user, m) }}, context.Cause(key.good)
+	return hostnet.Pass{Good: key.good, Confirm: confirm, Mark: func(m []byte) []byte { return markAs(user, m) }}, context.Cause(key.good)
 }
 
 func isClosed(signal <-chan struct{}) bool {
@@ -111,12 +112,12 @@ func isClosed(signal <-chan struct{}) bool {
 	}
 }
 
-func markAs(user instance.User, m []byte) []byte {
+func markAs(user hostnet.User, m []byte) []byte {
 	return codec.Append(nil, message.FromUser{User: message.User(user), Message: m})
 }
 
 // use has a key held until a while after ctx is done.
-func (p *passes) use(ctx context.Context, c *Chip, user instance.User) *heldKey {
+func (p *passes) use(ctx context.Context, c *Chip, user hostnet.User) *heldKey {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	key := p.held[user]
@@ -124,7 +125,7 @@ func (p *passes) use(ctx context.Context, c *Chip, user instance.User) *heldKey 
 		key = &heldKey{checked: make(chan struct{}), inDoubt: make(chan struct{}), asking: make(chan struct{}, 1)}
 		key.good, key.end = context.WithCancelCause(context.Background())
 		if p.held == nil {
-			p.held = map[instance.User]*heldKey{}
+			p.held = map[hostnet.User]*heldKey{}
 		}
 		p.held[user] = key
 		go key.hold(c, user)
@@ -135,7 +136,7 @@ func (p *passes) use(ctx context.Context, c *Chip, user instance.User) *heldKey 
 	return key
 }
 
-func (p *passes) release(user instance.User, key *heldKey) {
+func (p *passes) release(user hostnet.User, key *heldKey) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if key.uses--; key.uses > 0 {
@@ -147,7 +148,7 @@ func (p *passes) release(user instance.User, key *heldKey) {
 }
 
 // hold goes from one kernel to another, since one that is blocked would say nothing of a revocation.
-func (k *heldKey) hold(c *Chip, user instance.User) {
+func (k *heldKey) hold(c *Chip, user hostnet.User) {
 	accept := sync.OnceFunc(func() { go k.heedOthers(c, user) }) // only then, since the hosts may have started with the kernel
 	for patience := keyPatience; k.good.Err() == nil; patience = min(2*patience, passLinger) {
 		turn, cancel := context.WithTimeout(k.good, patience)
@@ -158,7 +159,7 @@ func (k *heldKey) hold(c *Chip, user instance.User) {
 }
 
 // heedOthers admits the key once a quorum has no record of it, and goes on asking the rest.
-func (k *heldKey) heedOthers(c *Chip, user instance.User) {
+func (k *heldKey) heedOthers(c *Chip, user hostnet.User) {
 	admit, heard := sync.OnceFunc(func() { close(k.checked) }), heardRecords{}
 	doubt := sync.OnceFunc(func() { close(k.inDoubt) })
 	for c.hear(k.good, heard); !slices.Contains(heard.keys(), user.PublicKey); c.hear(k.good, heard) {
@@ -171,19 +172,19 @@ func (k *heldKey) heedOthers(c *Chip, user instance.User) {
 			return
 		}
 	}
-	k.end(instance.ErrRevoked)
+	k.end(hostnet.ErrRevoked)
 	_ = c.recordRevokedHere(user.PublicKey) // or else the others are asked again
 }
 
 // heedRecord ends the key's connections once the store has it as revoked. The kernels cannot hear of that while the registrar is blocked.
-func (k *heldKey) heedRecord(c *Chip, user instance.User) {
+func (k *heldKey) heedRecord(c *Chip, user hostnet.User) {
 	if wait.Until(k.good, func() bool { return hostfile.Exists(c.revokedPath(user.PublicKey)) }) == nil {
-		k.end(instance.ErrRevoked)
+		k.end(hostnet.ErrRevoked)
 	}
 }
 
 // confirm renews a lease that has run out. It asks one more kernel every so often, since some may be blocked.
-func (k *heldKey) confirm(c *Chip, user instance.User) error {
+func (k *heldKey) confirm(c *Chip, user hostnet.User) error {
 	const nextKernel = 200 * time.Millisecond
 	since := time.Now().Add(-keyLease)
 	holds := func() bool { return k.leased.Load().After(since) }
@@ -204,7 +205,7 @@ func (k *heldKey) confirm(c *Chip, user instance.User) error {
 }
 
 // ask holds the key at some kernel until ctx is done.
-func (k *heldKey) ask(ctx context.Context, c *Chip, user instance.User, accepted func()) {
+func (k *heldKey) ask(ctx context.Context, c *Chip, user hostnet.User, accepted func()) {
 	asked, kernels, blocked := time.Now(), c.KernelIDs(), c.BlockedKernels()
 	if len(blocked) < len(kernels) {
 		kernels = slices.DeleteFunc(kernels, func(id int) bool { return slices.Contains(blocked, id) })
@@ -215,12 +216,12 @@ func (k *heldKey) ask(ctx context.Context, c *Chip, user instance.User, accepted
 		}
 		accepted()
 	})
-	if errors.Is(err, instance.ErrRevoked) {
+	if errors.Is(err, hostnet.ErrRevoked) {
 		k.end(err)
 	}
 }
 
-func (c *Chip) holdKey(ctx context.Context, kernel int, user instance.User, accept func()) error {
+func (c *Chip) holdKey(ctx context.Context, kernel int, user hostnet.User, accept func()) error {
 	a, err := instance.Attach(ctx, c.Instances(), kernel, instance.AnyInstance)
 	if err != nil {
 		return err
@@ -233,7 +234,7 @@ func (c *Chip) holdKey(ctx context.Context, kernel int, user instance.User, acce
 		case message.HoldKey:
 			accept()
 		case message.Refused:
-			return instance.ErrRevoked
+			return hostnet.ErrRevoked
 		}
 	}
 	return err

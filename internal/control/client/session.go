@@ -20,6 +20,7 @@ import (
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/machine"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/folder"
 	"rookery/internal/storage/store"
@@ -376,7 +377,7 @@ func (s *session) close(ctx context.Context, err error) error {
 
 // withAdvice gives none where another chip may have taken this one's place: there the id is another job's.
 func (s *session) withAdvice(err error) error {
-	if advice := s.kept(); advice != "" && !errors.Is(err, statedir.ErrNoChip) && !errors.Is(err, statedir.ErrAnotherChip) && !errors.Is(err, instance.ErrRefused) {
+	if advice := s.kept(); advice != "" && !errors.Is(err, statedir.ErrNoChip) && !errors.Is(err, statedir.ErrAnotherChip) && !errors.Is(err, hostnet.ErrRefused) {
 		return fmt.Errorf("%w; %s", err, advice)
 	}
 	return err

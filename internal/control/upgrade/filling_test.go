@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"rookery/internal/control/chip"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 )
 
 func newBackup(t *testing.T, text string) string {
@@ -129,7 +129,7 @@ func TestAHostRefusesAKeyThatOnlyAnotherHasRecorded(t *testing.T) {
 	admin.do("user add", "ann", key)
 	text, err := os.ReadFile(key)
 	check(t, err)
-	check(t, shell(`mkdir -p "$0"; touch "$0/$1"`, filepath.Join(admin.home, "revoked"), fmt.Sprintf("%x", instance.UserOf(text).PublicKey)))
+	check(t, shell(`mkdir -p "$0"; touch "$0/$1"`, filepath.Join(admin.home, "revoked"), fmt.Sprintf("%x", hostnet.UserOf(text).PublicKey)))
 	c, err := chip.Open(admin.state)
 	check(t, err)
 	start(t, newSite(t, binary).bare("exec", "--connect", c.Hosts[2].Address, "--key", key, "true")).ends(125, "revoked")

@@ -12,7 +12,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/config"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 )
 
 const (
@@ -106,7 +106,7 @@ func deriveKey(chipKey []byte, purpose string) []byte {
 }
 
 func dial(ctx context.Context, to config.Host, chipKey []byte, greeting hello) (*peer, error) {
-	config, err := instance.TLSConfig(deriveKey(chipKey, "team"))
+	config, err := hostnet.TLSConfig(deriveKey(chipKey, "team"))
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ type call struct {
 
 // listen takes calls until stop, which frees the port. Connections that have been passed on stay open.
 func listen(ctx context.Context, address string, chipKey []byte) (_ <-chan call, stop func(), _ error) {
-	config, err := instance.TLSConfig(deriveKey(chipKey, "team"))
+	config, err := hostnet.TLSConfig(deriveKey(chipKey, "team"))
 	if err != nil {
 		return nil, nil, err
 	}

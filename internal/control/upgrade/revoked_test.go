@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/control/chip"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -22,7 +22,7 @@ func TestAKeyIsPutOutWhenTheHostWithItsRecordAnswersAgain(t *testing.T) {
 	admin.do("user add", "ann", key)
 	text, err := os.ReadFile(key)
 	check(t, err)
-	record := fmt.Sprintf("revoked/%x", instance.UserOf(text).PublicKey)
+	record := fmt.Sprintf("revoked/%x", hostnet.UserOf(text).PublicKey)
 	check(t, shell(`cd "$0"; mkdir -p revoked; touch "$1"`, admin.home, record))
 	c, err := chip.Open(admin.state)
 	check(t, err)

@@ -10,7 +10,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/release"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -231,7 +231,7 @@ func askForVerdict(ctx context.Context, staged, old *chip.Chip, keyFile string) 
 		switch {
 		case err == nil && slices.Equal(running.Founders, staged.Founders):
 			return succeeded
-		case place == 0 && errors.Is(err, instance.ErrRefused) && namesVersion(err, old.Build):
+		case place == 0 && errors.Is(err, hostnet.ErrRefused) && namesVersion(err, old.Build):
 			return abandoned
 		}
 	}

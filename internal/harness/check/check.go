@@ -25,7 +25,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/harness/bench"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 )
 
 // Options describes a run.
@@ -104,7 +104,7 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 	if err := r.prepareLoads(ctx); err != nil {
 		return report, err
 	}
-	o.Chip.Description.Durability = cmp.Or(o.Chip.Description.Durability, instance.Power)
+	o.Chip.Description.Durability = cmp.Or(o.Chip.Description.Durability, hostnet.Power)
 	r.chip = o.Running
 	if o.Hosts > 0 {
 		if r.rack, r.chip, err = startRack(ctx, o, r.scratch); err != nil {

@@ -8,12 +8,14 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/hostnet"
 )
 
 // answerAside takes a connection away from the event loop, which must not wait, and answers on a goroutine.
 func (n *network) answerAside(c *conn, answer func(caller *os.File) []byte) {
 	defer n.drop(c)
-	if n.poller.watch(unix.EPOLL_CTL_DEL, c.fd, 0) != nil {
+	if n.poller.Watch(unix.EPOLL_CTL_DEL, c.fd, 0) != nil {
 		return
 	}
 	fd, err := unix.FcntlInt(uintptr(c.fd), unix.F_DUPFD_CLOEXEC, 0)
@@ -23,14 +25,14 @@ func (n *network) answerAside(c *conn, answer func(caller *os.File) []byte) {
 	go func() {
 		caller := os.NewFile(uintptr(fd), "caller")
 		defer caller.Close()
-		_, _ = caller.Write(appendFrame(nil, answer(caller))) // it fails only if the caller has left
+		_, _ = caller.Write(hostnet.AppendFrame(nil, answer(caller))) // it fails only if the caller has left
 	}()
 }
 
 // AskToPutBack returns when instance id has put a file back in its host's store, or has no such file, as one that is dead has not.
 // If it fails, the instance may have the file still.
-func AskToPutBack(ctx context.Context, chip Chip, id int, file [32]byte) error {
-	answer, err := chip.ask(ctx, id, rolePutBack, file[:])
+func AskToPutBack(ctx context.Context, chip hostnet.Chip, id int, file [32]byte) error {
+	answer, err := chip.Ask(ctx, id, hostnet.RolePutBack, file[:])
 	switch {
 	case err == nil && bytes.Equal(answer, stillHeld):
 		return fmt.Errorf("instance %d has it, but the store cannot take it", id)
@@ -58,8 +60,8 @@ func (n *network) servePutBack(c *conn, frame []byte) {
 }
 
 // AskToKeepSpares returns when instance id has made second copies of the files that it has read. One that is dead has read none.
-func AskToKeepSpares(ctx context.Context, chip Chip, id int) error {
-	answer, err := chip.ask(ctx, id, roleSpares)
+func AskToKeepSpares(ctx context.Context, chip hostnet.Chip, id int) error {
+	answer, err := chip.Ask(ctx, id, hostnet.RoleSpares)
 	switch {
 	case len(answer) > 0:
 		return fmt.Errorf("instance %d: %s", id, answer)

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/hostnet"
+	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/wait"
 )
@@ -39,7 +41,7 @@ type Attachment struct {
 
 	mu      sync.Mutex
 	changed sync.Cond
-	chip    Chip
+	chip    hostnet.Chip
 	client  *replica.Client
 	// lines go to the instances. A goroutine writes each, so that a paused instance holds up nothing else.
 	lines map[int]*line
@@ -59,7 +61,7 @@ type Attachment struct {
 }
 
 type line struct {
-	outlet
+	hostnet.Outlet
 	hangUp context.CancelFunc
 	// unwritten counts the bytes that it has been given, and its socket has not. The Attachment's lock guards it.
 	unwritten int
@@ -68,7 +70,7 @@ type line struct {
 // Attach opens a channel to a kernel, through instance via alone or through AnyInstance. It waits,
 // until ctx is done, for the kernel to issue the attachment; ctx has no effect after that. If the
 // process dies, the machine soon gets an Input with Detached set.
-func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error) {
+func Attach(ctx context.Context, chip hostnet.Chip, kernel, via int) (*Attachment, error) {
 	if kernel < 0 || kernel >= chip.Kernels || via < AnyInstance || via >= chip.Size() {
 		return nil, fmt.Errorf("the chip has kernels 0 to %d and instances 0 to %d only", chip.Kernels-1, chip.Size()-1)
 	}
@@ -82,7 +84,7 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	return a, nil
 }
 
-func newAttachment(chip Chip, kernel, via int) *Attachment {
+func newAttachment(chip hostnet.Chip, kernel, via int) *Attachment {
 	var token [8]byte
 	rand.Read(token[:])
 	a := &Attachment{chip: chip, lines: map[int]*line{}, connected: map[*line]int{}, heard: map[int]bool{}, refusals: map[int]error{}}
@@ -209,7 +211,7 @@ func (a *Attachment) queue(instance int, frame []byte) {
 		ctx, hangUp := context.WithCancel(a.life)
 		l = &line{hangUp: hangUp}
 		chip := a.chip
-		l.init(maxQueued)
+		l.Init(hostnet.MaxQueued)
 		a.lines[instance] = l
 		go func() {
 			a.carry(ctx, chip, instance, l)
@@ -219,9 +221,9 @@ func (a *Attachment) queue(instance int, frame []byte) {
 			})
 		}()
 	}
-	frame = appendFrame(nil, frame)
+	frame = hostnet.AppendFrame(nil, frame)
 	l.unwritten += len(frame)
-	l.put(frame)
+	l.Put(frame)
 }
 
 // giveUp has the next frame for an instance go by a new line, unless l has been given up already. The lock is held.
@@ -238,16 +240,16 @@ func (a *Attachment) giveUp(instance int, l *line) {
 }
 
 // carry connects a line, and writes to it until it breaks.
-func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line) {
+func (a *Attachment) carry(ctx context.Context, chip hostnet.Chip, instance int, l *line) {
 	defer l.hangUp()
-	conn, err := chip.Current().dial(ctx, instance, roleClient)
+	conn, err := chip.Current().Dial(ctx, instance, hostnet.RoleClient)
 	a.update(func() {
 		if a.noteDial(instance, err); err == nil && a.lines[instance] == l {
 			a.connected[l] = instance
 		}
 	})
-	if errors.Is(err, ErrRefused) {
-		wait.Sleep(ctx, redialAfter)
+	if errors.Is(err, hostnet.ErrRefused) {
+		wait.Sleep(ctx, hostnet.RedialAfter)
 	}
 	if err != nil {
 		return
@@ -263,7 +265,7 @@ func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line
 			l.hangUp()
 		}
 	}()
-	l.drain(ctx, lineWriter{a, l, conn})
+	l.Drain(ctx, lineWriter{a, l, conn})
 }
 
 // A lineWriter keeps a line's count of what is unwritten.
@@ -285,19 +287,19 @@ func (w lineWriter) Write(frames []byte) (int, error) {
 }
 
 func (a *Attachment) noteDial(instance int, err error) {
-	if !errors.Is(err, ErrRefused) {
+	if !errors.Is(err, hostnet.ErrRefused) {
 		delete(a.refusals, instance)
 		return
 	}
 	a.refusals[instance] = err
-	if errors.Is(err, ErrRevoked) || !slices.ContainsFunc(a.client.Seats(), func(seat int) bool { return a.refusals[seat] == nil }) {
+	if errors.Is(err, hostnet.ErrRevoked) || !slices.ContainsFunc(a.client.Seats(), func(seat int) bool { return a.refusals[seat] == nil }) {
 		a.refusal = err
 	}
 }
 
 func (a *Attachment) listen(instance int, l *line, conn io.Reader) error {
 	for r := bufio.NewReaderSize(conn, 16<<10); ; {
-		frame, err := readFrame(r)
+		frame, err := hostnet.ReadFrame(r)
 		if err != nil {
 			return err
 		}
@@ -315,6 +317,40 @@ func (a *Attachment) hangUpBefore(instance int, l *line) {
 	for old, reached := range a.connected {
 		if reached == instance && old != l {
 			old.hangUp()
+		}
+	}
+}
+
+// followMembership keeps an attachment up with the hosts. Its own host, if it has one, may have been lost or cut off, and then
+// learns nothing more. So it asks the members in turn, and does so even while all seems well: a seat moves without
+// breaking a line, and a leader that is cut off still answers. It asks sooner if a line has broken or the kernel is silent.
+func (a *Attachment) followMembership() {
+	const (
+		lookEvery = time.Second
+		askEvery  = 3 * time.Second
+	)
+	for turn, asked := 0, time.Now(); wait.Sleep(a.life, lookEvery); {
+		a.mu.Lock()
+		old, broke, heard := a.chip, a.lineBroke, a.heard
+		a.lineBroke, a.heard = false, map[int]bool{}
+		a.mu.Unlock()
+		var decrees []members.Decree
+		if broke || len(heard) == 0 || time.Since(asked) >= askEvery {
+			hosts := old.Layout().Members()
+			turn, asked = turn+1, time.Now()
+			decrees = old.Current().AskDecrees(a.life, hosts[turn%len(hosts)], lookEvery)
+		}
+		if chip := old.Knowing(decrees); chip.Membership().Len() > old.Membership().Len() {
+			a.update(func() {
+				a.chip = chip
+				a.client.SetLayout(chip.Layout())
+				for id, l := range a.lines {
+					// A silent line may go round by the host that was lost.
+					if !heard[id] || chip.HostOf(id) != old.HostOf(id) || !chip.Layout().Exists(id) {
+						a.giveUp(id, l)
+					}
+				}
+			})
 		}
 	}
 }

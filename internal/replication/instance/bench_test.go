@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 )
 
@@ -39,8 +40,8 @@ func (c *testChip) total(of func(instance.KernelStatus) uint64) (total uint64) {
 func BenchmarkHop(b *testing.B) {
 	for _, k := range []struct {
 		kernels, chains int
-		durability      instance.Durability
-	}{{2, 1, instance.Crash}, {3, 1, instance.Crash}, {5, 1, instance.Crash}, {16, 1, instance.Crash}, {16, 1, instance.Power}, {64, 2048, instance.Crash}} {
+		durability      hostnet.Durability
+	}{{2, 1, hostnet.Crash}, {3, 1, hostnet.Crash}, {5, 1, hostnet.Crash}, {16, 1, hostnet.Crash}, {16, 1, hostnet.Power}, {64, 2048, hostnet.Crash}} {
 		b.Run(fmt.Sprintf("kernels=%d/chains=%d/%s", k.kernels, k.chains, k.durability), func(b *testing.B) {
 			c := startChip(b, k.kernels, k.durability)
 			c.awaitWhole()
@@ -65,7 +66,7 @@ func BenchmarkCrowd(b *testing.B) {
 	for _, chains := range []int{64, 512} {
 		b.Run(fmt.Sprint("chains=", chains), func(b *testing.B) {
 			confine(b, 4)
-			c := startChip(b, 64, instance.Crash)
+			c := startChip(b, 64, hostnet.Crash)
 			c.awaitWhole()
 			a := c.attach(0, instance.AnyInstance)
 			run := func(hops int) {
@@ -94,7 +95,7 @@ func BenchmarkCrowd(b *testing.B) {
 func BenchmarkHopOnBusyHost(b *testing.B) {
 	const cores, busy, kernels, hops = 8, 20, 64, 4
 	confine(b, cores)
-	c := startChip(b, kernels, instance.Crash)
+	c := startChip(b, kernels, hostnet.Crash)
 	c.awaitWhole()
 	for i := range busy {
 		c.must(c.attach(i*kernels/busy, instance.AnyInstance).Send(c.ctx, toy.Job{Ticks: 1 << 50}.Encode()))
@@ -132,7 +133,7 @@ func BenchmarkHopOnBusyHost(b *testing.B) {
 
 // BenchmarkTimer times a sleep of a millisecond.
 func BenchmarkTimer(b *testing.B) {
-	c := startChip(b, 3, instance.Crash)
+	c := startChip(b, 3, hostnet.Crash)
 	a := c.attach(0, instance.AnyInstance)
 	b.ResetTimer()
 	_, err := call(c.ctx, a, toy.Job{Hops: b.N, Sleep: int64(time.Millisecond)})
@@ -143,7 +144,7 @@ func BenchmarkTimer(b *testing.B) {
 func BenchmarkAnswer(b *testing.B) {
 	for _, kernels := range []int{1, 3, 16, 128} {
 		b.Run(fmt.Sprint("kernels=", kernels), func(b *testing.B) {
-			c := startChip(b, kernels, instance.Power)
+			c := startChip(b, kernels, hostnet.Power)
 			c.awaitWhole()
 			a := c.attach(0, instance.AnyInstance)
 			before := c.cpu()

@@ -5,6 +5,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/rawio"
 )
 
 // usage follows how busy the cores are that this process may run on.
@@ -32,7 +34,7 @@ func (u *usage) read() []byte {
 		u.buf = make([]byte, 4<<10)
 	}
 	for ; ; u.buf = make([]byte, 2*len(u.buf)) {
-		n, errno := raw(unix.SYS_PREAD64, u.stat, u.buf, 0)
+		n, errno := rawio.Call(unix.SYS_PREAD64, u.stat, u.buf, 0)
 		if errno != 0 {
 			return nil
 		}

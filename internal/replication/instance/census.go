@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
 )
 
@@ -12,8 +13,8 @@ import (
 type OnNode func(func(*replica.Node))
 
 // CallForCensus connects to an instance's Config.Census, which must be the first to write.
-func CallForCensus(ctx context.Context, chip Chip, id int) (net.Conn, error) {
-	return chip.dial(ctx, id, roleCensus)
+func CallForCensus(ctx context.Context, chip hostnet.Chip, id int) (net.Conn, error) {
+	return chip.Dial(ctx, id, hostnet.RoleCensus)
 }
 
 func (s *server) census(caller *os.File) []byte {

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/hostnet"
+	"rookery/internal/replication/rawio"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
 )
@@ -35,7 +37,7 @@ func parts(c *replica.Claim) map[string]*int64 {
 	}
 }
 
-func claimsDir(chip Chip) string { return filepath.Join(chip.State, "claims") }
+func claimsDir(chip hostnet.Chip) string { return filepath.Join(chip.State, "claims") }
 
 // newClaims withdraws those of the instance's last process.
 func newClaims(cfg Config, disk *disk) *claims {
@@ -63,7 +65,7 @@ func (c *claims) stands(name string) bool {
 
 func (c *claims) Free() int64 {
 	var st unix.Statfs_t
-	return freeIn(&st, rawStatfs(int(c.disk.dir.Fd()), &st) == 0)
+	return freeIn(&st, rawio.Statfs(int(c.disk.dir.Fd()), &st) == 0)
 }
 
 // freeIn takes a disk that does not say for a vast one.
@@ -110,7 +112,7 @@ const logsEach = 8
 const leastLog = 256 << 10
 
 // sizeLogs returns replica.Config's MaxLog and LogSpace. Logs get at most a quarter of what the disk has for the chip.
-func sizeLogs(chip Chip, free int64) (most, space int64) {
+func sizeLogs(chip hostnet.Chip, free int64) (most, space int64) {
 	const part = 4
 	hosts := max(1, len(chip.Hosts))
 	logs, has := logsEach*int64((chip.Kernels+hosts-1)/hosts), free

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 )
@@ -98,7 +99,7 @@ func slowWire(c *testChip, to string, gate *sync.RWMutex) (address string) {
 
 // A client makes a silent line anew when the hosts change, and that may take longer than the last call that a dead client gets.
 func TestClientOutlastsASlowNewLine(t *testing.T) {
-	c := newChip(t, 3, instance.Crash)
+	c := newChip(t, 3, hostnet.Crash)
 	c.Identity = "founder"
 	c.serveHosts(3)
 	c.awaitWhole()
@@ -124,7 +125,7 @@ func TestClientOutlastsTheFaultsOfItsRelay(t *testing.T) {
 	const long = 8 * time.Second
 	for _, fault := range []string{"cut", "silent", "stopped"} {
 		t.Run(fault, func(t *testing.T) {
-			c := newChip(t, 3, instance.Crash)
+			c := newChip(t, 3, hostnet.Crash)
 			c.Identity = "founder" // or else no host is a relay
 			stops := c.serveHosts(3)
 			c.awaitWhole()

@@ -3,31 +3,18 @@ package instance
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"rookery/internal/replication/hostnet"
+	"rookery/internal/replication/rawio"
+	"rookery/internal/storage/hostfile"
 )
 
 // The date is what an instance logs as the time of a window. On one host it is that host's clock. On several
-// it is what the host's exchange has worked out from all of their clocks (median.go).
-
-// dateJitter is the least change of a host's clock that counts. Two clocks cannot be read at one moment,
-// so the distance between them seems to waver.
-const dateJitter = int64(100 * time.Microsecond)
-
-// date is an instance's knowledge of the date.
-type date struct {
-	ahead int64 // of now
-	known bool
-}
-
-func (d *date) set(ahead int64) {
-	if !d.known || max(ahead-d.ahead, d.ahead-ahead) > dateJitter {
-		*d = date{ahead, true}
-		lastAhead.Store(ahead)
-	}
-}
+// it is what the host's exchange has worked out from all of their clocks (hostnet/median.go).
 
 // lastAhead is that of the one instance in this process, for other goroutines than its loop.
 var lastAhead atomic.Int64
@@ -35,45 +22,37 @@ var lastAhead atomic.Int64
 // Date is the date as this process's instance has it, in Unix nanoseconds.
 func Date() int64 { return now() + lastAhead.Load() }
 
+func (n *network) setDate(ahead int64) {
+	n.date.Set(ahead)
+	lastAhead.Store(n.date.Ahead)
+}
+
 // readDate is replica.Config's Date.
 func (n *network) readDate() (ahead, set int64, known bool) {
 	if len(n.cfg.Chip.Hosts) < 2 {
-		n.date.set(wallAhead() + int64(n.filter.skew))
-		if !n.steady.known || n.isNews(n.date.ahead-n.steady.ahead) { // a setting is saved by the latest
-			n.readSteady(time.Now().UnixNano() - uptime())
+		n.setDate(rawio.WallAhead() + int64(n.filter.skew))
+		if !n.steady.Known || n.isNews(n.date.Ahead-n.steady.Ahead) { // a setting is saved by the latest
+			n.readSteady(time.Now().UnixNano() - rawio.Uptime())
 		}
 	}
-	set = n.date.ahead - n.steady.ahead
+	set = n.date.Ahead - n.steady.Ahead
 	if max(set, -set) < leastSetting {
 		set = 0
 	}
-	if n.date.known && !n.dateDoubted { // or the monotonic time would leap by one host's error after a reboot
+	if n.date.Known && !n.dateDoubted { // or the monotonic time would leap by one host's error after a reboot
 		n.keepSetting(set)
 	}
-	return n.date.ahead, set, n.date.known
-}
-
-// wallAhead is how far the host's clock has been set forward since this process started.
-func wallAhead() int64 {
-	t := time.Now()
-	return t.UnixNano() - started.UnixNano() - int64(t.Sub(started))
-}
-
-// uptime is a clock that all processes of a host share, and that nobody can set.
-func uptime() int64 {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // every Linux has it
-	return t.Nano()
+	return n.date.Ahead, set, n.date.Known
 }
 
 // hearDate takes the exchange's word for how far the date is ahead of uptime. A delay between the two readings
 // errs on the early side.
 func (n *network) hearDate(notice []byte) {
-	var told toldDate
+	var told hostnet.ToldDate
 	if _, err := binary.Decode(notice, binary.LittleEndian, &told); err != nil {
 		return
 	}
-	n.date.set(told.AheadOfUptime + uptime() - now())
+	n.setDate(told.AheadOfUptime + rawio.Uptime() - now())
 	n.dateDoubted = told.Doubted
 	n.readSteady(told.AheadOfUptime)
 }
@@ -81,19 +60,13 @@ func (n *network) hearDate(notice []byte) {
 // describeDate fills in what a status says of clocks.
 func (n *network) describeDate(s *Status) {
 	if ahead, _, known := n.readDate(); known {
-		s.Date, s.ClockAhead = now()+ahead, time.Duration(wallAhead()-ahead)+n.filter.skew
+		s.Date, s.ClockAhead = now()+ahead, time.Duration(rawio.WallAhead()-ahead)+n.filter.skew
 	}
 }
 
-// Clock reads this machine's clock, with any skew that is among the faults in force.
-func (c Chip) Clock() time.Time {
-	faults, _ := CurrentFaults(c) // instances cannot apply what cannot be read
-	return time.Now().Round(0).Add(faults.Skew[c.Here])
-}
-
-// Date returns a time that the clocks of the kernels will have reached in their next windows. It asks instances,
+// AskDate returns a time that the clocks of the kernels will have reached in their next windows. It asks instances,
 // first those of this host, until one knows the date or ctx is done.
-func (c Chip) Date(ctx context.Context) (time.Time, error) {
+func AskDate(ctx context.Context, c hostnet.Chip) (time.Time, error) {
 	const patience, askAgain = time.Second, 10 * time.Millisecond
 	if len(c.Hosts) < 2 {
 		return c.Clock(), nil
@@ -107,4 +80,52 @@ func (c Chip) Date(ctx context.Context) (time.Time, error) {
 		time.Sleep(askAgain)
 	}
 	return time.Time{}, context.Cause(ctx)
+}
+
+// leastSetting is the least distance between the date and the monotonic time that is not put down to reading them.
+const leastSetting = int64(5 * time.Millisecond)
+
+// outrun is replica.Config's Outrun. The monotonic time has been begun from a slow clock, or another instance has raised it.
+func (n *network) outrun(by int64) {
+	if time.Duration(by) > hostnet.ClockTolerance {
+		n.cfg.Chip.RaiseSteady(n.steady.Ahead + by + now() - rawio.Uptime())
+	}
+	n.readSteady(n.date.Ahead + now() - rawio.Uptime())
+}
+
+const worthKeeping = 100 * time.Millisecond
+
+func (n *network) isNews(set int64) bool {
+	return time.Duration(set-n.keptSetting).Abs() >= worthKeeping
+}
+
+// keepSetting saves how far the date has been set, if that is news to this instance and to the host.
+func (n *network) keepSetting(set int64) {
+	if !n.isNews(set) {
+		return
+	}
+	n.keptSetting = set
+	if chip := n.cfg.Chip; time.Duration(set-chip.Setting()).Abs() >= worthKeeping {
+		_ = hostfile.Write(chip.SettingFile(), fmt.Append(nil, set)) // other hosts have it too, and a full disk is reported elsewhere
+	}
+}
+
+// readSteady learns the monotonic time. If the host has none, it begins from the date, which is so far ahead of uptime.
+func (n *network) readSteady(date int64) {
+	chip := n.cfg.Chip
+	ahead, known := chip.Steady()
+	if !known {
+		date -= chip.Setting()
+		_ = os.Symlink(fmt.Sprint(date), chip.SteadyLink()) // another instance may be first
+		ahead, known = chip.Steady()
+	}
+	if !known && n.steady.Known {
+		return
+	} else if !known {
+		ahead = date
+	}
+	if !n.steady.Known {
+		n.keptSetting = chip.Setting()
+	}
+	n.steady.Set(ahead + rawio.Uptime() - now())
 }

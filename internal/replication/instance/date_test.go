@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 )
 
@@ -14,7 +15,7 @@ func TestAHostThatStartsWithAFastClockWaitsForAnother(t *testing.T) {
 	const fast, skew = 1, 10 * time.Minute
 	c, stops := startHosts(t, 3, 3)
 	c.awaitWhole()
-	c.must(instance.SetFaults(c.Chip, instance.Faults{Skew: map[int]time.Duration{fast: skew}}))
+	c.must(hostnet.SetFaults(c.Chip, hostnet.Faults{Skew: map[int]time.Duration{fast: skew}}))
 	for id, stop := range stops {
 		c.kill(id)
 		stop()

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 )
 
 // Checkpoints need descriptors, and so does a status.
 func TestClientsCannotTakeAllDescriptors(t *testing.T) {
 	const files = 100
-	c := newChip(t, 1, instance.Crash)
+	c := newChip(t, 1, hostnet.Crash)
 	c.files = files
 	c.spawn(0, true)
 	first := c.attach(0, 0)
@@ -41,7 +42,7 @@ func TestClientsCannotTakeAllDescriptors(t *testing.T) {
 
 // The inherited files stand for a keeper's sockets to the other instances of a large chip.
 func TestClientsGetInThoughTheChipHasTheLowDescriptors(t *testing.T) {
-	c := newChip(t, 1, instance.Crash)
+	c := newChip(t, 1, hostnet.Crash)
 	c.files, c.inherited = 200, slices.Repeat([]*os.File{c.log}, 130)
 	c.spawn(0, true)
 	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)

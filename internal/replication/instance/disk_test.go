@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -21,7 +22,7 @@ func TestSyncCoversTheFoldersThatWereMade(t *testing.T) {
 		return hostfile.SyncDir(path)
 	}
 	defer func() { syncDir = hostfile.SyncDir }()
-	chip := Chip{State: t.TempDir()}
+	chip := hostnet.Chip{State: t.TempDir()}
 	d, err := openDisk(chip.Dir(3))
 	if err != nil {
 		t.Fatal(err)
@@ -126,13 +127,13 @@ func TestAFileIsNotDatedBeforeItsWrite(t *testing.T) {
 
 // A host that is shunned must not be heard again for a read that failed.
 func TestAdviceThatCannotBeReadStaysAsItWas(t *testing.T) {
-	chip := Chip{State: t.TempDir(), Kernels: 3}
+	chip := hostnet.Chip{State: t.TempDir(), Kernels: 3}
 	n := &network{cfg: Config{Chip: chip}}
-	if err := SaveAdvice(chip, Advice{Shunned: []int{2}}); err != nil {
+	if err := hostnet.SaveAdvice(chip, hostnet.Advice{Shunned: []int{2}}); err != nil {
 		t.Fatal(err)
 	}
 	n.loadMembership()
-	if err := errors.Join(os.Remove(chip.adviceFile()), os.Symlink(chip.adviceFile(), chip.adviceFile())); err != nil {
+	if err := errors.Join(os.Remove(chip.AdviceFile()), os.Symlink(chip.AdviceFile(), chip.AdviceFile())); err != nil {
 		t.Fatal(err)
 	}
 	if n.loadMembership(); len(n.advice.Shunned) != 1 {
@@ -142,8 +143,8 @@ func TestAdviceThatCannotBeReadStaysAsItWas(t *testing.T) {
 
 // A mark that was overlooked would stay, and vouch for the disk if that was emptied later.
 func TestAnInstanceDoesNotStartIfItCannotLookForItsMark(t *testing.T) {
-	chip := Chip{State: t.TempDir(), Kernels: 3, Durability: Power}
-	if err := os.Symlink(chip.unbornDir(), chip.unbornDir()); err != nil {
+	chip := hostnet.Chip{State: t.TempDir(), Kernels: 3, Durability: hostnet.Power}
+	if err := os.Symlink(unbornDir(chip), unbornDir(chip)); err != nil {
 		t.Fatal(err)
 	}
 	ctx, stop := context.WithCancel(t.Context())

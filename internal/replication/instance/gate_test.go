@@ -12,13 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/machine/toy"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 )
 
 // On 48 kernels, kernel 3 has its backups on keepers 48 and 49, and kernel 1 on 49 and 50.
 func TestABlockedKernelHoldsUpNoOthersOutput(t *testing.T) {
 	t.Parallel()
-	c := startChip(t, 48, instance.Power)
+	c := startChip(t, 48, hostnet.Power)
 	c.awaitWhole()
 	a, count := c.attach(1, 1), uint64(0)
 	work := func(hops int) {
@@ -41,9 +41,9 @@ func TestABlockedKernelHoldsUpNoOthersOutput(t *testing.T) {
 		work(0)
 		signalAll(lost, syscall.SIGCONT)
 		work(100)
-		c.must(instance.SetFaults(c.Chip, instance.Faults{Cuts: [][]int{lost}}))
+		c.must(hostnet.SetFaults(c.Chip, hostnet.Faults{Cuts: [][]int{lost}}))
 		work(0)
-		c.must(instance.SetFaults(c.Chip, instance.Faults{}))
+		c.must(hostnet.SetFaults(c.Chip, hostnet.Faults{}))
 		c.awaitWhole()
 		c.kill(lost[0])
 		c.kill(lost[1])
@@ -71,7 +71,7 @@ func TestKeepersWhoseSyncsHangHoldUpNoOthersOutput(t *testing.T) {
 	t.Parallel()
 	outer := mountDisk(t, t.TempDir(), "400M")
 	inner := mountDisk(t, outer, "300M")
-	c := newChip(t, 48, instance.Power)
+	c := newChip(t, 48, hostnet.Power)
 	c.must(os.Mkdir(filepath.Dir(c.Dir(0)), 0o700))
 	for _, id := range []int{48, 49} {
 		dir := filepath.Join(inner, strconv.Itoa(id))

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"rookery/internal/replication/hostnet"
 )
 
 // Beside its machines' frames, a process holds Go's heap and its translations: logs, buffers, garbage, and its kernels' tables, pipes and
@@ -58,7 +60,7 @@ const (
 )
 
 // Count has this process counted against the memory of its host, until ctx is done.
-func (h Helper) Count(ctx context.Context, chip Chip, memory int64) {
+func (h Helper) Count(ctx context.Context, chip hostnet.Chip, memory int64) {
 	g := NewGauge(Config{Chip: chip, ID: int(h), Memory: memory}, false)
 	if g == nil {
 		return

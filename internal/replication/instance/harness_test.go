@@ -21,6 +21,7 @@ import (
 
 	"rookery/internal/machine"
 	"rookery/internal/machine/toy"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 )
@@ -76,7 +77,7 @@ func (d dawdler) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 
 // testChip is a chip of real processes.
 type testChip struct {
-	instance.Chip
+	hostnet.Chip
 	t         testing.TB
 	ctx       context.Context
 	log       *os.File
@@ -85,7 +86,7 @@ type testChip struct {
 	inherited []*os.File
 }
 
-func startChip(t testing.TB, kernels int, durability instance.Durability) *testChip {
+func startChip(t testing.TB, kernels int, durability hostnet.Durability) *testChip {
 	c := newChip(t, kernels, durability)
 	for id := range c.Size() {
 		c.spawn(id, true)
@@ -93,11 +94,11 @@ func startChip(t testing.TB, kernels int, durability instance.Durability) *testC
 	return c
 }
 
-func newChip(t testing.TB, kernels int, durability instance.Durability) *testChip {
+func newChip(t testing.TB, kernels int, durability hostnet.Durability) *testChip {
 	state := filepath.Join(t.TempDir(), strings.Repeat("long", 30)) // more than a socket's address holds
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	c := &testChip{
-		Chip: instance.Chip{State: state, Kernels: kernels, Durability: durability},
+		Chip: hostnet.Chip{State: state, Kernels: kernels, Durability: durability},
 		t:    t, ctx: ctx, processes: map[int]*exec.Cmd{},
 	}
 	c.must(os.Mkdir(state, 0o700))
@@ -120,7 +121,7 @@ func newChip(t testing.TB, kernels int, durability instance.Durability) *testChi
 }
 
 // onHost is the chip as one of its hosts sees it.
-func (c *testChip) onHost(host int) instance.Chip {
+func (c *testChip) onHost(host int) hostnet.Chip {
 	chip := c.Chip
 	if len(chip.Hosts) > 0 {
 		chip.Here, chip.State = host, filepath.Join(c.State, strconv.Itoa(host))

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/hostnet"
 )
 
 // A collection stops the loop twice, and each time waits for threads that on a full host have no core. That
@@ -27,7 +29,7 @@ func shapeHeap(cfg Config) []byte {
 }
 
 // neighbours is about how many instances share a host.
-func neighbours(chip Chip) int { return chip.Kernels/max(1, len(chip.Hosts)) + 1 }
+func neighbours(chip hostnet.Chip) int { return chip.Kernels/max(1, len(chip.Hosts)) + 1 }
 
 // ballast makes the collector wait for more garbage while the heap is small, as most instances' are.
 // It is never touched, but the garbage is, so there is less of it on a chip with many instances, or with little memory.

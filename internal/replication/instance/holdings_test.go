@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/hostnet"
 )
 
 func TestOnlyLivingInstancesHoldMemory(t *testing.T) {
-	cfg := Config{Chip: Chip{State: t.TempDir()}, Memory: 1 << 30}
+	cfg := Config{Chip: hostnet.Chip{State: t.TempDir()}, Memory: 1 << 30}
 	first := newHoldings(cfg).(*holdings)
 	cfg.ID++
 	second := newHoldings(cfg)
@@ -26,7 +28,7 @@ func TestOnlyLivingInstancesHoldMemory(t *testing.T) {
 }
 
 func TestInstancesWriteNoFileToSayWhatTheyHold(t *testing.T) {
-	cfg := Config{Chip: Chip{State: t.TempDir()}, Memory: 1 << 30}
+	cfg := Config{Chip: hostnet.Chip{State: t.TempDir()}, Memory: 1 << 30}
 	h := newHoldings(cfg).(*holdings)
 	defer h.file.Close()
 	h.Hold(0, 300<<20)
@@ -41,7 +43,7 @@ func TestHoldingsAddUpAsTheyGrowAndShrink(t *testing.T) {
 	state, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
 	var all []*holdings
 	for _, id := range []int{7, 0, 1, 300, 2, 255} {
-		h := newHoldings(Config{Chip: Chip{State: state}, ID: id, Memory: most}).(*holdings)
+		h := newHoldings(Config{Chip: hostnet.Chip{State: state}, ID: id, Memory: most}).(*holdings)
 		defer h.file.Close()
 		all = append(all, h)
 	}

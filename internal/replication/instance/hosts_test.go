@@ -16,17 +16,18 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 )
 
 // startHosts starts a chip whose hosts have a folder and a port each. The test is outside them all.
 func startHosts(t testing.TB, kernels, hosts int) (c *testChip, stops []func()) {
-	c = newChip(t, kernels, instance.Crash)
+	c = newChip(t, kernels, hostnet.Crash)
 	return c, c.serveHosts(hosts)
 }
 
 func (c *testChip) serveHosts(hosts int) (stops []func()) {
-	c.Key, c.Build, c.Here = instance.NewKey(), "this", instance.Outside
+	c.Key, c.Build, c.Here = hostnet.NewKey(), "this", hostnet.Outside
 	listeners := make([]net.Listener, hosts)
 	for host := range hosts {
 		var err error
@@ -44,9 +45,9 @@ func (c *testChip) serveHosts(hosts int) (stops []func()) {
 	return stops
 }
 
-type emptyRPCServer struct{ chip instance.Chip }
+type emptyRPCServer struct{ chip hostnet.Chip }
 
-func (o emptyRPCServer) Chip() instance.Chip            { return o.chip }
+func (o emptyRPCServer) Chip() hostnet.Chip             { return o.chip }
 func (emptyRPCServer) Answer(context.Context, net.Conn) {}
 
 func (c *testChip) serveHost(host int, listener net.Listener) (stop func()) {
@@ -82,10 +83,10 @@ func TestHostIsLostAndReplaced(t *testing.T) {
 	}
 	c.awaitWhole()
 
-	c.must(instance.SetFaults(c.Chip, instance.Faults{Cuts: [][]int{{0, 3, 6, 9}}}))
+	c.must(hostnet.SetFaults(c.Chip, hostnet.Faults{Cuts: [][]int{{0, 3, 6, 9}}}))
 	c.await(1, func(s instance.Status) bool { return s.State == instance.Up })
 	_, err = call(c.ctx, c.attach(0, instance.AnyInstance), toy.Job{Hops: 100})
-	c.must(errors.Join(err, instance.SetFaults(c.Chip, instance.Faults{})))
+	c.must(errors.Join(err, hostnet.SetFaults(c.Chip, hostnet.Faults{})))
 	stop()
 }
 
@@ -93,14 +94,18 @@ func TestStrangersAreRefused(t *testing.T) {
 	c, _ := startHosts(t, 3, 3)
 	c.awaitWhole()
 	otherKey, otherBuild := c.Chip, c.Chip
-	otherKey.Key, otherBuild.Build = instance.NewKey(), "that"
-	for want, chip := range map[string]instance.Chip{"different keys": otherKey, "one binary": otherBuild} {
-		if _, err := instance.Attach(c.ctx, chip, 0, 0); !errors.Is(err, instance.ErrRefused) || !strings.Contains(err.Error(), want) {
+	otherKey.Key, otherBuild.Build = hostnet.NewKey(), "that"
+	for want, chip := range map[string]hostnet.Chip{"different keys": otherKey, "one binary": otherBuild} {
+		if _, err := instance.Attach(c.ctx, chip, 0, 0); !errors.Is(err, hostnet.ErrRefused) || !strings.Contains(err.Error(), want) {
 			t.Errorf("wanted a refusal that says %q, and got %v", want, err)
 		}
 	}
 	// A caller that does not care who the host is must still show the key.
-	for _, config := range []*tls.Config{{InsecureSkipVerify: true}, instance.Credulous(otherKey.Key)} {
+	credulous, err := hostnet.TLSConfig(otherKey.Key)
+	c.must(err)
+	credulous = credulous.Clone()
+	credulous.VerifyConnection = nil
+	for _, config := range []*tls.Config{{InsecureSkipVerify: true}, credulous} {
 		conn, err := tls.Dial("tcp", c.Hosts[0], config)
 		c.must(err)
 		c.must(conn.SetDeadline(time.Now().Add(time.Minute)))

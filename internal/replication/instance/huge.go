@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/hostnet"
 )
 
 // An instance that wakes has nothing in the TLB, and the tables that would fill it are in no cache either. So what it uses in every
@@ -44,7 +46,7 @@ func mapProgramInHugePages() {
 // stays small. Once the heap has grown so far, that part is made huge too: it has all that was made to last.
 //
 // Go has no way to ask for that. But it never unmaps a range that it has had, so the advice outlasts the slice.
-func growInHugePages(chip Chip, ballast int) {
+func growInHugePages(chip hostnet.Chip, ballast int) {
 	const firstHeap, smallGrowth = 8 << 20, 4 << 20       // the first is more than a process has when it starts
 	hugeGrowth := min(128<<20, (32<<30)/neighbours(chip)) // even unused, each 64 MiB costs the runtime some memory
 	room := untouched(smallGrowth + hugeGrowth)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 )
 
@@ -22,7 +23,7 @@ var busyJob = toy.Job{Hops: 6, Ticks: 3_000_000, Pages: 200, Cargo: make([]byte,
 func TestMessagesOfAnySize(t *testing.T) {
 	for _, kernels := range []int{1, 2, 3, 9} {
 		t.Run(fmt.Sprint(kernels), func(t *testing.T) {
-			c := startChip(t, kernels, instance.Crash)
+			c := startChip(t, kernels, hostnet.Crash)
 			a := c.attach(0, kernels-1)
 			for i, size := range []int{0, 1, 70_000, 12 << 20, 5} {
 				cargo := bytes.Repeat([]byte{1, 2, 3, 4, 5, 6, 7}, size)[:size]
@@ -71,11 +72,11 @@ func TestFaultsUnderLoad(t *testing.T) {
 			c.restart(id)
 		}
 	}
-	withNetwork := func(faults func(id int) instance.Faults) func(*testChip, int) {
+	withNetwork := func(faults func(id int) hostnet.Faults) func(*testChip, int) {
 		return func(c *testChip, id int) {
-			c.must(instance.SetFaults(c.Chip, faults(id)))
+			c.must(hostnet.SetFaults(c.Chip, faults(id)))
 			takenOver(c, id)
-			c.must(instance.SetFaults(c.Chip, instance.Faults{}))
+			c.must(hostnet.SetFaults(c.Chip, hostnet.Faults{}))
 		}
 	}
 	faults := map[string]func(c *testChip, id int){
@@ -90,15 +91,15 @@ func TestFaultsUnderLoad(t *testing.T) {
 			takenOver(c, id)
 			c.signal(id, syscall.SIGCONT)
 		},
-		"cut":  withNetwork(func(id int) instance.Faults { return instance.Faults{Cuts: [][]int{{id}}} }),
-		"mute": withNetwork(func(id int) instance.Faults { return instance.Faults{Mute: []int{id}, Delay: time.Millisecond} }),
+		"cut":  withNetwork(func(id int) hostnet.Faults { return hostnet.Faults{Cuts: [][]int{{id}}} }),
+		"mute": withNetwork(func(id int) hostnet.Faults { return hostnet.Faults{Mute: []int{id}, Delay: time.Millisecond} }),
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			if runtime.NumCPU() > 8 {
 				t.Parallel()
 			}
-			c := startChip(t, 3+6*(len(name)%2), instance.Crash)
+			c := startChip(t, 3+6*(len(name)%2), hostnet.Crash)
 			stop, stopOther := c.load(0, busyJob), c.load(2, toy.Job{Hops: 20})
 			c.awaitWhole()
 			for id := range 2 {
@@ -144,7 +145,7 @@ func (c *testChip) addLostWrite(dir string) {
 }
 
 func TestAllEndAtOnce(t *testing.T) {
-	for _, durability := range []instance.Durability{instance.Power, instance.Crash} {
+	for _, durability := range []hostnet.Durability{hostnet.Power, hostnet.Crash} {
 		for _, kernels := range []int{1, 5, 8} {
 			t.Run(fmt.Sprint(durability, kernels), func(t *testing.T) {
 				c := startChip(t, kernels, durability)
@@ -162,7 +163,7 @@ func TestAllEndAtOnce(t *testing.T) {
 }
 
 func TestRefusesTwoBadDisks(t *testing.T) {
-	c := startChip(t, 3, instance.Power)
+	c := startChip(t, 3, hostnet.Power)
 	a := c.attach(0, instance.AnyInstance)
 	_, err := call(c.ctx, a, busyJob)
 	c.must(err)
@@ -192,9 +193,9 @@ func TestRefusesTwoBadDisks(t *testing.T) {
 }
 
 func TestMinorityWaits(t *testing.T) {
-	c := startChip(t, 5, instance.Crash)
+	c := startChip(t, 5, hostnet.Crash)
 	minority, majority := c.attach(0, 0), c.attach(3, 3)
-	c.must(instance.SetFaults(c.Chip, instance.Faults{Cuts: [][]int{{0, 1}}}))
+	c.must(hostnet.SetFaults(c.Chip, hostnet.Faults{Cuts: [][]int{{0, 1}}}))
 	c.must(minority.Send(c.ctx, toy.Job{ID: 7}.Encode()))
 	_, err := call(c.ctx, majority, toy.Job{Hops: 50})
 	c.must(err)
@@ -203,13 +204,13 @@ func TestMinorityWaits(t *testing.T) {
 	if _, err := minority.Recv(brief); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("the minority side answered: %v", err)
 	}
-	c.must(instance.SetFaults(c.Chip, instance.Faults{}))
+	c.must(hostnet.SetFaults(c.Chip, hostnet.Faults{}))
 	_, err = receive(c.ctx, minority, 7)
 	c.must(err)
 }
 
 func TestPanicHaltsOneKernel(t *testing.T) {
-	c := startChip(t, 3, instance.Crash)
+	c := startChip(t, 3, hostnet.Crash)
 	if _, err := call(c.ctx, c.attach(1, instance.AnyInstance), toy.Job{Panic: true}); err == nil || !strings.Contains(err.Error(), "asked for it") {
 		t.Fatalf("the client is told %v", err)
 	}
@@ -223,7 +224,7 @@ func TestPanicHaltsOneKernel(t *testing.T) {
 
 // The toy counts the ends of attachments as unknown calls.
 func TestAttachmentsEnd(t *testing.T) {
-	c := startChip(t, 3, instance.Crash)
+	c := startChip(t, 3, hostnet.Crash)
 	c.must(c.attach(0, instance.AnyInstance).Close())
 	c.await(0, func(s instance.Status) bool { return s.Kernels[0].Counters.UnknownCalls == 1 })
 	instance.Abandon(c.attach(0, 2))
@@ -233,7 +234,7 @@ func TestAttachmentsEnd(t *testing.T) {
 func TestBusyHostSeesNoTakeover(t *testing.T) {
 	kernels := 8 * min(runtime.NumCPU(), 2)
 	confine(t, 2)
-	c := startChip(t, kernels, instance.Crash)
+	c := startChip(t, kernels, hostnet.Crash)
 	c.awaitWhole()
 	var stops []func()
 	for id := range kernels {
@@ -249,7 +250,7 @@ func TestBusyHostSeesNoTakeover(t *testing.T) {
 }
 
 func TestSlowWindowSeesNoTakeover(t *testing.T) {
-	c := startChip(t, 3, instance.Crash)
+	c := startChip(t, 3, hostnet.Crash)
 	c.awaitWhole()
 	a := c.attach(0, instance.AnyInstance)
 	for _, cargo := range [][]byte{nil, dawdle, nil, dawdle, nil} {

@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"rookery/internal/replication/hostnet"
 )
 
 func TestAClientHangsUpOnceItsNewLineIsKnown(t *testing.T) {
@@ -14,16 +16,16 @@ func TestAClientHangsUpOnceItsNewLineIsKnown(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	chip := Chip{State: t.TempDir(), Kernels: 1}
-	listener, err := chip.listenAs(0)
+	chip := hostnet.Chip{State: t.TempDir(), Kernels: 1}
+	listener, err := chip.ListenAs(0)
 	must(nil, err)
 	defer listener.Close()
 	accept := func() net.Conn {
 		conn, err := listener.Accept()
 		must(nil, err)
 		t.Cleanup(func() { conn.Close() })
-		must(readFrame(conn)) // the hello
-		must(readFrame(conn))
+		must(hostnet.ReadFrame(conn)) // the hello
+		must(hostnet.ReadFrame(conn))
 		return conn
 	}
 	a := newAttachment(chip, 0, 0)
@@ -35,7 +37,7 @@ func TestAClientHangsUpOnceItsNewLineIsKnown(t *testing.T) {
 	if _, err := io.Copy(io.Discard, old); err == nil {
 		t.Fatal("it has hung up while the instance might know only its old line")
 	}
-	must(next.Write(appendFrame(nil, nil)))
+	must(next.Write(hostnet.AppendFrame(nil, nil)))
 	must(nil, old.SetReadDeadline(time.Now().Add(2*time.Minute)))
 	must(io.Copy(io.Discard, old))
 }
@@ -46,11 +48,11 @@ func (oneClient) fromClient([]byte) (token uint64, kernel int, ok bool) { return
 
 func TestAClientIsNotLostWithItsOldLine(t *testing.T) {
 	n := &network{handler: oneClient{}, clients: map[uint64]*conn{}}
-	old, next := &conn{fd: -1, hello: hello{role: roleClient}, number: 1}, &conn{fd: -1, hello: hello{role: roleClient}, number: 2}
+	old, next := &conn{fd: -1, Hello: hostnet.Hello{Role: hostnet.RoleClient}, number: 1}, &conn{fd: -1, Hello: hostnet.Hello{Role: hostnet.RoleClient}, number: 2}
 	for _, c := range []*conn{old, next, next, old} { // the last frame was held up on its way
 		n.deliver(c, nil)
 	}
-	if len(next.out) != frameHeader {
+	if len(next.out) != hostnet.FrameHeader {
 		t.Errorf("the new line is answered with %v", next.out)
 	}
 	if n.drop(old); len(n.lost) > 0 {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/wal"
 )
 
@@ -19,8 +20,8 @@ import (
 // prepared, whoever syncs a file notes in a ledger how long that was as the sync began. The rest may then go.
 // It rests on the files' growing only at their ends, or over blanks, as they do in a Mode with flushes. It leaves their names alone.
 
-// The names of two files in a chip's State. Outages counts those that there have been, each of which is another boot.
-const syncLedger, outages = "synced", "outages"
+// syncLedger is a file in a chip's State.
+const syncLedger = "synced"
 
 // noteSync begins a sync of a file of an instance or a rescuer. If an outage is being prepared, its result notes the sync's success.
 func noteSync(f *os.File) (ended func(succeeded bool) error) {
@@ -39,12 +40,12 @@ func noteSync(f *os.File) (ended func(succeeded bool) error) {
 }
 
 // An Outage is being prepared.
-type Outage struct{ chip Chip }
+type Outage struct{ chip hostnet.Chip }
 
 // PrepareOutage syncs the chip's files. Only what it writes from now on can be lost.
-func PrepareOutage(chip Chip) (*Outage, error) {
+func PrepareOutage(chip hostnet.Chip) (*Outage, error) {
 	if !chip.Mode().Flushes() {
-		return nil, fmt.Errorf("a loss of power can be acted out only on a chip with one host and durability %q", Power)
+		return nil, fmt.Errorf("a loss of power can be acted out only on a chip with one host and durability %q", hostnet.Power)
 	}
 	o := &Outage{chip}
 	err := os.WriteFile(o.path(syncLedger), nil, 0o600)
@@ -71,7 +72,7 @@ func PrepareOutage(chip Chip) (*Outage, error) {
 func (o *Outage) path(name string) string { return filepath.Join(o.chip.State, name) }
 
 func (o *Outage) folders() (paths []string) {
-	for _, parent := range []string{filepath.Dir(o.chip.Dir(0)), o.chip.rescueDir()} {
+	for _, parent := range []string{filepath.Dir(o.chip.Dir(0)), rescueDir(o.chip)} {
 		entries, _ := os.ReadDir(parent) // there may be none
 		for _, e := range entries {
 			paths = append(paths, filepath.Join(parent, e.Name()))
@@ -109,8 +110,8 @@ func (o *Outage) Strike(random *rand.Rand) (unsynced int64, err error) {
 		synced[o.path(name)] = extent{max(was.used, e.used), max(was.size, e.size)}
 	}
 	// Whatever happens from here on, the next start is in another boot.
-	count, _ := os.ReadFile(o.path(outages))
-	if err := os.WriteFile(o.path(outages), append(count, '+'), 0o600); err != nil {
+	count, _ := os.ReadFile(o.path(hostnet.Outages))
+	if err := os.WriteFile(o.path(hostnet.Outages), append(count, '+'), 0o600); err != nil {
 		return 0, err
 	}
 	for _, d := range disks {

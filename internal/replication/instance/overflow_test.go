@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/hostnet"
 )
 
 // overflowWith is that of an instance which has so many bytes of frames.
@@ -31,7 +33,7 @@ func overflowBeside(t *testing.T, cfg Config, beside, frames int64) *Overflow {
 // checkpoints to take 52 more before that was told.
 func TestOverflowLeavesASmallHostRoomForItsGuestsAndItsProcesses(t *testing.T) {
 	const memory, guests, usual, most, untold = 512 << 20, 512 << 20 / 8 * 5, 112 << 20, 150 << 20, 64 << 20
-	cfg := Config{Chip: Chip{State: t.TempDir()}, Memory: memory}
+	cfg := Config{Chip: hostnet.Chip{State: t.TempDir()}, Memory: memory}
 	if overflowBeside(t, cfg, 0, memory).disk() == "" {
 		t.Skip("there is no disk with room")
 	}
@@ -85,7 +87,7 @@ func TestFramesMakeWayForAllLivingProcesses(t *testing.T) {
 		"the host's own":        {int(HostHelper): memory * 2 / 3},
 		"small ones beside one": {1: memory / 2, 2: memory / 64, 3: memory / 64, 4: memory / 64},
 	} {
-		cfg := Config{Chip: Chip{State: t.TempDir(), Kernels: kernels}, Memory: memory}
+		cfg := Config{Chip: hostnet.Chip{State: t.TempDir(), Kernels: kernels}, Memory: memory}
 		if !overflowWith(t, cfg, memory).Wanted() {
 			t.Skip("there is no disk with room")
 		}
@@ -108,7 +110,7 @@ func TestFramesMakeWayForAllLivingProcesses(t *testing.T) {
 
 func TestFramesMakeWayForWhatIsSetAside(t *testing.T) {
 	const memory = 8 << 30
-	cfg := Config{Chip: Chip{State: t.TempDir(), Kernels: 3}, Memory: memory}
+	cfg := Config{Chip: hostnet.Chip{State: t.TempDir(), Kernels: 3}, Memory: memory}
 	for aside, want := range map[int64]bool{0: false, memory / 4: true} {
 		cfg.SetAside = aside
 		g := NewGauge(cfg, false)

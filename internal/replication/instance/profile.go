@@ -11,6 +11,8 @@ import (
 	"runtime/pprof"
 	"strings"
 	"time"
+
+	"rookery/internal/replication/hostnet"
 )
 
 // CPUProfile is the name of the profile that takes time. The others are runtime/pprof's, such as "goroutine".
@@ -27,12 +29,12 @@ type profileAnswer struct {
 }
 
 // Profile returns one of Go's profiles of instance id, as `go tool pprof` reads it. Only CPUProfile uses duration.
-func Profile(ctx context.Context, chip Chip, id int, name string, duration time.Duration) ([]byte, error) {
+func Profile(ctx context.Context, chip hostnet.Chip, id int, name string, duration time.Duration) ([]byte, error) {
 	request, err := json.Marshal(profileRequest{name, duration})
 	if err != nil {
 		return nil, err
 	}
-	frame, err := chip.ask(ctx, id, roleProfile, request)
+	frame, err := chip.Ask(ctx, id, hostnet.RoleProfile, request)
 	if err != nil {
 		return nil, err
 	}

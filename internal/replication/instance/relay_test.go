@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 )
 
@@ -55,8 +56,8 @@ func newValve(c *testChip, to string) *valve {
 }
 
 // startBehindValves also returns the chip as a machine sees it that has a valve before each of its three hosts.
-func startBehindValves(t *testing.T) (c *testChip, afar instance.Chip, valves []*valve) {
-	c = newChip(t, 3, instance.Crash)
+func startBehindValves(t *testing.T) (c *testChip, afar hostnet.Chip, valves []*valve) {
+	c = newChip(t, 3, hostnet.Crash)
 	c.Identity = "founded" // or else no host is a relay
 	c.serveHosts(3)
 	c.awaitWhole()
@@ -92,7 +93,7 @@ func TestAHostThatAnswersIsNotGoneRound(t *testing.T) {
 		t.Fatal("a dead instance has answered")
 	}
 	// A host that is slow to answer is rightly gone round.
-	if calls := valves[0].calls.Load() + valves[2].calls.Load(); calls > 0 && time.Since(began) < instance.NextWayAfter {
+	if calls := valves[0].calls.Load() + valves[2].calls.Load(); calls > 0 && time.Since(began) < hostnet.NextWayAfter {
 		t.Errorf("%d relays were called", calls)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/rawio"
 )
 
 // The loop does an engine's short work itself, but cannot know that a piece will be short: one window may
@@ -41,7 +43,7 @@ func newRelief(loop func()) (*relief, error) {
 func (f *relief) enter(r *runner, t int64) {
 	if f.alarmAt < t+reliefAfter {
 		f.alarmAt = t + 2*reliefAfter
-		rawSetTimer(f.alarm, 2*reliefAfter)
+		rawio.SetTimer(f.alarm, 2*reliefAfter)
 	}
 	f.mu.Lock()
 	f.working = r
@@ -58,7 +60,7 @@ func (f *relief) leave(r *runner) {
 	f.mu.Unlock()
 	if relieved {
 		r.holder.Store(heldByLoop)
-		r.poller.wake()
+		r.poller.Wake()
 		runtime.Goexit()
 	}
 }
@@ -67,7 +69,7 @@ func (f *relief) leave(r *runner) {
 func (f *relief) rest() {
 	if f.alarmAt != 0 {
 		f.alarmAt = 0
-		rawSetTimer(f.alarm, 0)
+		rawio.SetTimer(f.alarm, 0)
 	}
 }
 
@@ -95,5 +97,5 @@ func (f *relief) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.closed = true
-	rawSetTimer(f.alarm, 1)
+	rawio.SetTimer(f.alarm, 1)
 }

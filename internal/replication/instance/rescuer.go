@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/replication/commit"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
 )
 
@@ -138,12 +139,12 @@ func (r *rescuer) deliver(m rescueMessage) bool {
 
 // ServeRescues is the life of the process that Config.StartRescuer starts. It returns when conn has closed, and
 // leaves goroutines that wait for a disk. memo returns that of an instance, or zero.
-func ServeRescues(chip Chip, conn io.ReadWriter, memo func(id int) replica.Memo) error {
+func ServeRescues(chip hostnet.Chip, conn io.ReadWriter, memo func(id int) replica.Memo) error {
 	boot, err := chip.Boot()
 	if err != nil {
 		return err
 	}
-	r := &replica.Rescuer{Layout: chip.Layout(), Chip: chip.name(), Boot: boot, Folders: rescueFolders{chip, memo}}
+	r := &replica.Rescuer{Layout: chip.Layout(), Chip: chip.Name(), Boot: boot, Folders: rescueFolders{chip, memo}}
 	tell := func(m rescueMessage) error { return json.NewEncoder(conn).Encode(m) }
 	go func() {
 		for tell(rescueMessage{}) == nil {
@@ -183,7 +184,7 @@ func (t throttle) do(order func()) {
 
 // rescueFolders is a replica.RescueFolders.
 type rescueFolders struct {
-	chip Chip
+	chip hostnet.Chip
 	memo func(id int) replica.Memo
 }
 
@@ -199,10 +200,10 @@ func (f rescueFolders) Instance(id int) (replica.Disk, func(), error) {
 
 func (f rescueFolders) Spare(name string) (replica.Disk, func(), error) {
 	// The state folder may have been removed, and is not to be made again.
-	if err := os.Mkdir(f.chip.rescueDir(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := os.Mkdir(rescueDir(f.chip), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, nil, err
 	}
-	d, err := openDisk(filepath.Join(f.chip.rescueDir(), name))
+	d, err := openDisk(filepath.Join(rescueDir(f.chip), name))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -210,7 +211,7 @@ func (f rescueFolders) Spare(name string) (replica.Disk, func(), error) {
 }
 
 func (f rescueFolders) Spares() (names []string, err error) {
-	entries, err := os.ReadDir(f.chip.rescueDir())
+	entries, err := os.ReadDir(rescueDir(f.chip))
 	for _, e := range entries {
 		names = append(names, e.Name())
 	}
@@ -221,10 +222,10 @@ func (f rescueFolders) Spares() (names []string, err error) {
 }
 
 func (f rescueFolders) RemoveSpare(name string) error {
-	return os.RemoveAll(filepath.Join(f.chip.rescueDir(), name))
+	return os.RemoveAll(filepath.Join(rescueDir(f.chip), name))
 }
 
-func (c Chip) rescueDir() string { return filepath.Join(c.State, "rescue") }
+func rescueDir(c hostnet.Chip) string { return filepath.Join(c.State, "rescue") }
 
 // readOnly writes no time of access, which would wait for a disk that hangs.
 const readOnly = unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NOATIME

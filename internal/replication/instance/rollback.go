@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
 	"rookery/internal/replication/wal"
 	"rookery/internal/storage/hostfile"
@@ -32,7 +33,7 @@ var ErrUnread = errors.New("a disk cannot be read")
 // instance of a chip is started while none runs, and none may be until it has returned nil. If it fails it may be tried again.
 //
 // It has been failing for so long. isWarm is as for replica.Boots.CallsForRollback.
-func RollBack(chip Chip, failingFor time.Duration, isWarm bool) error {
+func RollBack(chip hostnet.Chip, failingFor time.Duration, isWarm bool) error {
 	if !chip.Mode().Flushes() {
 		return nil
 	}
@@ -54,22 +55,22 @@ func RollBack(chip Chip, failingFor time.Duration, isWarm bool) error {
 	case !boots.Any && !boots.IsDoubted:
 		r.dropRescues()
 	}
-	_ = os.RemoveAll(chip.stableDir()) // notes that stay are wrong only if the disks have been put back
+	_ = os.RemoveAll(stableDir(chip)) // notes that stay are wrong only if the disks have been put back
 	return nil
 }
 
 type rollback struct {
-	chip    Chip
+	chip    hostnet.Chip
 	cfg     replica.Config
 	patient bool
 }
 
-func newRollback(chip Chip, boot string) *rollback {
-	return &rollback{chip: chip, cfg: replica.Config{Layout: chip.Layout(), Chip: chip.name(), Mode: chip.Mode(), Boot: boot, MaxLog: maxLog(chip.Kernels)}}
+func newRollback(chip hostnet.Chip, boot string) *rollback {
+	return &rollback{chip: chip, cfg: replica.Config{Layout: chip.Layout(), Chip: chip.Name(), Mode: chip.Mode(), Boot: boot, MaxLog: maxLog(chip.Kernels)}}
 }
 
 // rollBackCopy is for a copy of a state folder that is to be salvaged. If it refuses, each kernel is taken as far as its own disks go.
-func rollBackCopy(chip Chip, boot string) {
+func rollBackCopy(chip hostnet.Chip, boot string) {
 	if r := newRollback(chip, boot); chip.Mode().Flushes() {
 		if boots, _ := r.look(); boots.Other {
 			_, _ = r.run()
@@ -130,7 +131,7 @@ func (r *rollback) run() (orphans uint64, _ error) {
 	}
 	plan, refusal := replica.PlanRollback(r.cfg.Layout, folders, rescued, rand.Uint64())
 	if refusal == nil {
-		refusal = plan.CheckStable(r.chip.readStable())
+		refusal = plan.CheckStable(readStable(r.chip))
 	}
 	if refusal != nil {
 		return 0, errors.Join(refusal, err)
@@ -173,7 +174,7 @@ func (r *rollback) cramped(plan *replica.Rollback) map[int]bool {
 
 func (r *rollback) read(id int, alive func()) (l lockedFolder, err error) {
 	cfg := r.cfg
-	if cfg.Unborn, err = r.chip.isUnborn(id); err != nil {
+	if cfg.Unborn, err = isUnborn(r.chip, id); err != nil {
 		return l, err
 	}
 	if l.disk, err = openDisk(r.chip.Dir(id)); err != nil {
@@ -186,13 +187,13 @@ func (r *rollback) read(id int, alive func()) (l lockedFolder, err error) {
 }
 
 func (r *rollback) readRescues() ([]map[string]*wal.Store, error) {
-	entries, err := os.ReadDir(r.chip.rescueDir())
+	entries, err := os.ReadDir(rescueDir(r.chip))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !e.IsDir() })
 	rescued, failures := onEachDisk(len(entries), diskPatience, func(i int, alive func()) (map[string]*wal.Store, error) {
-		dir, err := os.Open(filepath.Join(r.chip.rescueDir(), entries[i].Name()))
+		dir, err := os.Open(filepath.Join(rescueDir(r.chip), entries[i].Name()))
 		if err != nil {
 			return nil, err
 		}
@@ -210,7 +211,7 @@ func (r *rollback) readRescues() ([]map[string]*wal.Store, error) {
 
 // dropRescues may fail. The seats now have later logs, so a copy that stays only takes room.
 func (r *rollback) dropRescues() {
-	if _, err := os.Lstat(r.chip.rescueDir()); err == nil && os.RemoveAll(r.chip.rescueDir()) == nil {
+	if _, err := os.Lstat(rescueDir(r.chip)); err == nil && os.RemoveAll(rescueDir(r.chip)) == nil {
 		_ = hostfile.SyncDir(r.chip.State)
 	}
 }

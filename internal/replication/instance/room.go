@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/wait"
 )
@@ -67,22 +68,22 @@ func hasRoom(dir string, need int64) bool {
 }
 
 // ProbeDisk writes and syncs a little in the state folder, as an instance would, and under the same faults.
-func ProbeDisk(chip Chip) error {
-	faults, _ := CurrentFaults(chip) // instances cannot apply what cannot be read
+func ProbeDisk(chip hostnet.Chip) error {
+	faults, _ := hostnet.CurrentFaults(chip) // instances cannot apply what cannot be read
 	var d diskFaults
 	d.load(faults, chip)
 	return tryWriting(filepath.Join(chip.State, "probe"), &d)
 }
 
 // Room is what is free on the disk of the state folder.
-func Room(chip Chip) int64 {
+func Room(chip hostnet.Chip) int64 {
 	var st unix.Statfs_t
 	return freeIn(&st, unix.Statfs(chip.State, &st) == nil)
 }
 
 // Reserve is what instances that start now keep of that for their logs. With less they refuse files and checkpoints, long before
 // a write fails. It is no less than one kernel would like, since the disk may be nearly full already.
-func Reserve(chip Chip) int64 {
+func Reserve(chip hostnet.Chip) int64 {
 	_, space := sizeLogs(chip, Room(chip))
 	return max(space, logsEach*maxLog(chip.Kernels))
 }
@@ -102,13 +103,13 @@ func tryWriting(path string, d *diskFaults) error {
 type diskFaults struct {
 	full  atomic.Bool
 	delay atomic.Int64
-	chip  atomic.Pointer[Chip] // whose they are
+	chip  atomic.Pointer[hostnet.Chip] // whose they are
 }
 
 // injected is for all the files of an instance, which its engines write too.
 var injected diskFaults
 
-func (d *diskFaults) load(f Faults, chip Chip) {
+func (d *diskFaults) load(f hostnet.Faults, chip hostnet.Chip) {
 	d.chip.Store(&chip)
 	d.full.Store(slices.Contains(f.FullDisks, chip.Here))
 	d.delay.Store(int64(f.SlowDisks[chip.Here]))
@@ -128,7 +129,7 @@ func (d *diskFaults) beforeSync() {
 	for began := time.Now(); left > lookEvery; left -= lookEvery {
 		time.Sleep(lookEvery)
 		chip := d.chip.Load()
-		if f, err := CurrentFaults(*chip); err == nil {
+		if f, err := hostnet.CurrentFaults(*chip); err == nil {
 			left = min(left, f.SlowDisks[chip.Here]-time.Since(began)+lookEvery)
 		}
 	}

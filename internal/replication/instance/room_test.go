@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
 )
 
@@ -26,7 +27,7 @@ func TestAFailedInstanceWaitsOnlyForTheRoomOfItsLogs(t *testing.T) {
 }
 
 func TestClaimsAreSeenByTheOtherSeatsOfAHost(t *testing.T) {
-	chip := Chip{State: t.TempDir()}
+	chip := hostnet.Chip{State: t.TempDir()}
 	one, two := newClaims(Config{Chip: chip, ID: 1}, nil), newClaims(Config{Chip: chip, ID: 2}, nil)
 	claim := replica.Claim{Files: 1, Provisional: 2, Writing: 3, Owed: 4, Spare: 5, Logs: 6, Wanted: 7}
 	one.Claim(0, claim)
@@ -43,7 +44,7 @@ func TestClaimsAreSeenByTheOtherSeatsOfAHost(t *testing.T) {
 }
 
 func TestAnInstanceThatStaysDownClaimsNothing(t *testing.T) {
-	chip := Chip{State: t.TempDir()}
+	chip := hostnet.Chip{State: t.TempDir()}
 	one, two := newClaims(Config{Chip: chip, ID: 1}, nil), newClaims(Config{Chip: chip, ID: 12}, nil)
 	one.Claim(1, replica.Claim{Writing: 100})
 	two.Claim(12, replica.Claim{Writing: 20})
@@ -54,8 +55,8 @@ func TestAnInstanceThatStaysDownClaimsNothing(t *testing.T) {
 }
 
 func TestASlowSyncEndsWithItsFault(t *testing.T) {
-	chip := Chip{State: t.TempDir()}
-	if err := replaceJSON(chip.faultsFile(), Faults{SlowDisks: map[int]time.Duration{0: time.Hour}}); err != nil {
+	chip := hostnet.Chip{State: t.TempDir()}
+	if err := hostnet.ReplaceJSON(chip.FaultsFile(), hostnet.Faults{SlowDisks: map[int]time.Duration{0: time.Hour}}); err != nil {
 		t.Fatal(err)
 	}
 	ended := make(chan error, 1)
@@ -65,7 +66,7 @@ func TestASlowSyncEndsWithItsFault(t *testing.T) {
 		t.Fatal("the sync is not slow")
 	case <-time.After(500 * time.Millisecond):
 	}
-	if err := replaceJSON(chip.faultsFile(), Faults{}); err != nil {
+	if err := hostnet.ReplaceJSON(chip.FaultsFile(), hostnet.Faults{}); err != nil {
 		t.Fatal(err)
 	}
 	select {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/rawio"
 	"rookery/internal/replication/replica"
 )
 
@@ -50,7 +51,7 @@ func (r *runner) offer() holder {
 type runner struct {
 	engine  *replica.Engine
 	began   int64
-	poller  *poller
+	poller  *rawio.Poller
 	relief  *relief
 	binding *binding
 	// signals wake its threads, by the offer that each takes up. Each is nil until it is first needed.
@@ -69,7 +70,7 @@ func (s *server) drive() replica.Effort {
 	result := replica.Stalled
 	for i, r := range s.runners {
 		if !r.reclaim() {
-			s.poller.park()
+			s.poller.Park()
 			continue
 		}
 		if !r.engine.Ready() {
@@ -152,7 +153,7 @@ func (r *runner) thread(offer holder) chan<- struct{} {
 func (r *runner) wake() {
 	offer := r.offer()
 	signal := r.thread(offer)
-	r.poller.park()
+	r.poller.Park()
 	r.turns = 0 // what it is given next is other work
 	r.holder.Store(offer)
 	select {
@@ -193,7 +194,7 @@ func (r *runner) work(offer holder) (more bool) {
 	}
 	effort := r.engine.Work(replica.Anything)
 	if effort == replica.Reported {
-		r.poller.wake()
+		r.poller.Wake()
 	}
 	if effort != replica.Stalled && effort != replica.Spent && r.offer() == offer {
 		return true
@@ -201,7 +202,7 @@ func (r *runner) work(offer holder) (more bool) {
 	// The loop may have fed the engine since it stalled, and left it to this thread.
 	r.holder.Store(heldByLoop)
 	if r.engine.Ready() {
-		r.poller.wake()
+		r.poller.Wake()
 	}
 	return false
 }
@@ -209,7 +210,7 @@ func (r *runner) work(offer holder) (more bool) {
 // giveWay lets the loops that want this core have it, at a moment when this kernel's own can take its engine back.
 func (r *runner) giveWay() {
 	if !r.engine.Humble() { // the loop has just fed it, and found it held
-		r.poller.wake()
+		r.poller.Wake()
 	}
 	unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 }

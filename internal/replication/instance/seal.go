@@ -4,14 +4,15 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
 	"rookery/internal/replication/wal"
 )
 
 // Seal does for the disk of a dead instance what a clean stop would have: it syncs and marks it, so that a reboot does not age it.
 // A disk that is already in doubt stays so.
-func Seal(chip Chip, id int) error {
-	if err := CheckMembership(chip); err != nil {
+func Seal(chip hostnet.Chip, id int) error {
+	if err := hostnet.CheckMembership(chip); err != nil {
 		return err
 	}
 	chip = chip.Current()
@@ -19,7 +20,7 @@ func Seal(chip Chip, id int) error {
 	if err != nil {
 		return err
 	}
-	unborn, err := chip.isUnborn(id)
+	unborn, err := isUnborn(chip, id)
 	if err != nil {
 		return err
 	}
@@ -29,19 +30,19 @@ func Seal(chip Chip, id int) error {
 	}
 	defer disk.close()
 	return replica.NewNode(replica.Config{
-		Layout: chip.Layout(), ID: id, Chip: chip.name(), Unborn: unborn, Mode: chip.Mode(), Boot: boot,
+		Layout: chip.Layout(), ID: id, Chip: chip.Name(), Unborn: unborn, Mode: chip.Mode(), Boot: boot,
 		Host: nowhere{}, Disk: disk, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), MaxLog: maxLog(chip.Kernels),
 	}).Close()
 }
 
 // NameEnds is for dead instances whose disks need no seal. It does without a disk that is missing, fails or hangs.
-func NameEnds(chip Chip, ids []int) {
+func NameEnds(chip hostnet.Chip, ids []int) {
 	const patience = 3 * time.Second
 	onEachDisk(len(ids), patience, func(i int, alive func()) (done struct{}, err error) {
 		disk, err := openDisk(chip.Dir(ids[i]))
 		if err == nil {
 			defer disk.close()
-			wal.NameLeftEnds(watchedDisk{disk, alive}, chip.name(), wal.Policy{Mode: chip.Mode(), IsCold: true})
+			wal.NameLeftEnds(watchedDisk{disk, alive}, chip.Name(), wal.Policy{Mode: chip.Mode(), IsCold: true})
 		}
 		return done, err
 	})

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/hostnet"
 	coded "rookery/internal/replication/wire"
 	"rookery/internal/storage/hostfile"
 )
@@ -30,14 +31,14 @@ func (s *stableNote) Code(c *coded.Coder) {
 	s.Position.Code(c)
 }
 
-func (c Chip) stableDir() string { return filepath.Join(c.State, "stable") }
+func stableDir(c hostnet.Chip) string { return filepath.Join(c.State, "stable") }
 
-func (c Chip) stableFile(id int) string { return filepath.Join(c.stableDir(), strconv.Itoa(id)) }
+func stableFile(c hostnet.Chip, id int) string { return filepath.Join(stableDir(c), strconv.Itoa(id)) }
 
 // identityOf tells a file from its copies. Those count for nothing: in a backup of a chip that ran, they may be later than the disks.
 // Nor does the file of an earlier chip in the same folder.
-func (c Chip) identityOf(path string) uint32 {
-	return coded.Checksum(0, []byte(birthOf(path)+c.name()))
+func identityOf(c hostnet.Chip, path string) uint32 {
+	return coded.Checksum(0, []byte(birthOf(path)+c.Name()))
 }
 
 // birthOf is the same for a file after a rename or a reboot, and differs for a copy.
@@ -54,12 +55,12 @@ type stableNotes struct {
 	buf  []byte
 }
 
-func openStableNotes(c Chip, id int) *stableNotes {
+func openStableNotes(c hostnet.Chip, id int) *stableNotes {
 	s := new(stableNotes)
 	if c.Mode().Flushes() {
-		_ = os.Mkdir(c.stableDir(), 0o700) // it is mostly there
-		s.file, _ = hostfile.OpenRegular(c.stableFile(id), os.O_WRONLY|os.O_CREATE)
-		s.note.file = c.identityOf(c.stableFile(id))
+		_ = os.Mkdir(stableDir(c), 0o700) // it is mostly there
+		s.file, _ = hostfile.OpenRegular(stableFile(c, id), os.O_WRONLY|os.O_CREATE)
+		s.note.file = identityOf(c, stableFile(c, id))
 	}
 	return s
 }
@@ -72,10 +73,10 @@ func (s *stableNotes) write(kernel int, p coded.Position) {
 }
 
 // readStable returns the latest note of each kernel.
-func (c Chip) readStable() []coded.Position {
+func readStable(c hostnet.Chip) []coded.Position {
 	stable := make([]coded.Position, c.Kernels)
 	for id := range c.Size() {
-		notes, identity := hostfile.ReadUpTo(c.stableFile(id), c.Kernels*stableSlot), c.identityOf(c.stableFile(id))
+		notes, identity := hostfile.ReadUpTo(stableFile(c, id), c.Kernels*stableSlot), identityOf(c, stableFile(c, id))
 		for kernel := 0; kernel < c.Kernels && kernel*stableSlot < len(notes); kernel++ {
 			var note stableNote
 			if _, state := coded.ReadRecord(notes[kernel*stableSlot:], &note); state == coded.RecordWhole && note.file == identity && note.After(stable[kernel]) {

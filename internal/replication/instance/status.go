@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
 )
 
@@ -61,19 +62,19 @@ type KernelStatus = replica.KernelStatus
 
 // Query asks instance id for its status. It fails at once if nothing listens there, and when ctx is
 // done if the instance is paused. Cuts do not affect it.
-func Query(ctx context.Context, chip Chip, id int) (Status, error) {
-	return chip.askStatus(ctx, id, roleStatus)
+func Query(ctx context.Context, chip hostnet.Chip, id int) (Status, error) {
+	return askStatus(ctx, chip, id, hostnet.RoleStatus)
 }
 
 // Inspect is Query for one who may then take a disk away. The instance first reads its logs and chains back, and some chunks, so it is not Up if one was
 // damaged before the call. If that takes more than two seconds, it answers without waiting, and its Reason says so.
-func Inspect(ctx context.Context, chip Chip, id int) (Status, error) {
-	return chip.askStatus(ctx, id, roleInspect)
+func Inspect(ctx context.Context, chip hostnet.Chip, id int) (Status, error) {
+	return askStatus(ctx, chip, id, hostnet.RoleInspect)
 }
 
 // Verify is Query, and has the instance begin to read every file from the disk itself, unless it is doing so.
-func Verify(ctx context.Context, chip Chip, id int) (Status, error) {
-	return chip.askStatus(ctx, id, roleVerify)
+func Verify(ctx context.Context, chip hostnet.Chip, id int) (Status, error) {
+	return askStatus(ctx, chip, id, hostnet.RoleVerify)
 }
 
 func (s Status) encode() []byte {
@@ -84,9 +85,9 @@ func (s Status) encode() []byte {
 	return text
 }
 
-func (c Chip) askStatus(ctx context.Context, id int, r role) (Status, error) {
+func askStatus(ctx context.Context, c hostnet.Chip, id int, r hostnet.Role) (Status, error) {
 	var status Status
-	frame, err := c.ask(ctx, id, r)
+	frame, err := c.Ask(ctx, id, r)
 	if err == nil {
 		err = json.Unmarshal(frame, &status)
 	}

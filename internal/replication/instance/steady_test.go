@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 )
 
@@ -20,7 +21,7 @@ func TestTheMonotonicClockDoesNotJumpWhenTwoHostsReboot(t *testing.T) {
 			c, stops := startHosts(t, 3, 3)
 			c.awaitWhole()
 			setDate := func() {
-				c.must(instance.SetFaults(c.Chip, instance.Faults{Skew: map[int]time.Duration{0: by, 1: by, 2: by}}))
+				c.must(hostnet.SetFaults(c.Chip, hostnet.Faults{Skew: map[int]time.Duration{0: by, 1: by, 2: by}}))
 			}
 			awaitDate := func(host int) {
 				for ; c.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 )
 
@@ -17,7 +18,7 @@ func TestAStrangerAtALostHostsAddressEndsNoClient(t *testing.T) {
 	listener, err := net.Listen("tcp", c.Hosts[0])
 	c.must(err)
 	stranger := c.onHost(0)
-	stranger.Key, stranger.State = instance.NewKey(), t.TempDir()
+	stranger.Key, stranger.State = hostnet.NewKey(), t.TempDir()
 	go instance.ServeHost(c.ctx, emptyRPCServer{stranger}, listener)
 	_, err = call(c.ctx, c.attach(0, instance.AnyInstance), toy.Job{Hops: 100})
 	c.must(err)
@@ -26,7 +27,7 @@ func TestAStrangerAtALostHostsAddressEndsNoClient(t *testing.T) {
 func TestCallersWithoutTheKeyMakeWay(t *testing.T) {
 	c, _ := startHosts(t, 3, 3)
 	c.awaitWhole()
-	closed := make(chan time.Duration, instance.MostInLobby+1)
+	closed := make(chan time.Duration, hostnet.MostInLobby+1)
 	for range cap(closed) {
 		began := time.Now()
 		conn, err := net.Dial("tcp", c.Hosts[0])
@@ -37,7 +38,7 @@ func TestCallersWithoutTheKeyMakeWay(t *testing.T) {
 			closed <- time.Since(began)
 		}()
 	}
-	if lasted := <-closed; lasted >= instance.CallTime {
+	if lasted := <-closed; lasted >= hostnet.CallTime {
 		t.Error("every caller was kept for as long as a handshake may take")
 	}
 	_, err := call(c.ctx, c.attach(0, 0), toy.Job{Hops: 100})

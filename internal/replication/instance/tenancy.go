@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/wait"
 )
 
@@ -18,7 +19,7 @@ import (
 //
 // Invariant: the chip has really had that much, on this disk. Otherwise a guest that can never be saved would wait for ever.
 type tenancy struct {
-	chip Chip
+	chip hostnet.Chip
 	// due would be free but for others, by the latest look, which serves until servesUntil.
 	due, servesUntil int64
 }
@@ -34,7 +35,7 @@ func (t *tenancy) begin() {
 }
 
 // WatchRoom notes the room that others give up, until ctx is done. It is for one process of a host.
-func WatchRoom(ctx context.Context, chip Chip) {
+func WatchRoom(ctx context.Context, chip hostnet.Chip) {
 	const slight, rest = 4 << 20, 200 // times what a look takes
 	t, seen := tenancy{chip: chip}, int64(0)
 	for pause := time.Second; wait.Sleep(ctx, pause); {

@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"rookery/internal/replication/hostnet"
 )
 
 func newTenancy(t *testing.T) tenancy {
-	disk := tenancy{chip: Chip{State: t.TempDir()}}
+	disk := tenancy{chip: hostnet.Chip{State: t.TempDir()}}
 	for _, dir := range []string{disk.folder(), claimsDir(disk.chip)} {
 		if err := os.Mkdir(dir, 0o700); err != nil {
 			t.Fatal(err)

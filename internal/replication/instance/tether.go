@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/wait"
 )
 
@@ -43,15 +44,15 @@ func (a *Attachment) Tether() {
 	}
 }
 
-func (a *Attachment) keepTether(chip Chip, id int, name []byte) {
+func (a *Attachment) keepTether(chip hostnet.Chip, id int, name []byte) {
 	for more := true; more; more = wait.Sleep(a.life, retetherGap) {
-		conn, err := chip.dial(a.life, id, roleTether)
+		conn, err := chip.Dial(a.life, id, hostnet.RoleTether)
 		if err != nil {
 			continue
 		}
 		stop := context.AfterFunc(a.life, func() { conn.Close() })
-		_, _ = conn.Write(appendFrame(nil, name)) // an error shows again in reading
-		_, _ = io.Copy(io.Discard, conn)          // until the instance has gone
+		_, _ = conn.Write(hostnet.AppendFrame(nil, name)) // an error shows again in reading
+		_, _ = io.Copy(io.Discard, conn)                  // until the instance has gone
 		stop()
 		conn.Close()
 	}
@@ -68,7 +69,7 @@ func (n *network) nameTether(c *conn, frame []byte) {
 
 // hungUp follows the end of what a peer sends.
 func (n *network) hungUp(c *conn) {
-	if c.role == roleTether && c.token != 0 {
+	if c.Role == hostnet.RoleTether && c.token != 0 {
 		n.lost = append(n.lost, c)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/hostnet"
 )
 
 func TestOnlyAClientsOwnHangUpIsItsDeath(t *testing.T) {
@@ -12,7 +14,7 @@ func TestOnlyAClientsOwnHangUpIsItsDeath(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c := &conn{fd: ends[0], hello: hello{role: roleTether}, token: 1}
+		c := &conn{fd: ends[0], Hello: hostnet.Hello{Role: hostnet.RoleTether}, token: 1}
 		n := &network{byFD: make([]*conn, c.fd+1), buf: make([]byte, 1)}
 		if unix.Close(ends[1]); byClient {
 			n.read(c)

@@ -6,11 +6,13 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"rookery/internal/replication/hostnet"
 )
 
 // Three instances compute on one core. Each has its turns, also after one has died in the middle of its own.
 func TestTurnsGoRound(t *testing.T) {
-	chip := Chip{State: t.TempDir()}
+	chip := hostnet.Chip{State: t.TempDir()}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	go ServeTurns(ctx, chip, 1)
@@ -21,7 +23,7 @@ func TestTurnsGoRound(t *testing.T) {
 	words, conns := make(chan word, 1000), make([]net.Conn, 3)
 	for id := range conns {
 		for conns[id] == nil && ctx.Err() == nil {
-			conns[id], _ = chip.connect(ctx, theArbiter, roleUnknown)
+			conns[id], _ = chip.Connect(ctx, hostnet.TheArbiter, hostnet.RoleUnknown)
 		}
 		defer conns[id].Close()
 		asking := claimFor(0).bytes()

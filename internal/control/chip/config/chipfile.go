@@ -16,7 +16,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"rookery/chips"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -117,8 +117,8 @@ func (d Description) checkFile() (err error) {
 }
 
 // ParseDurability reads a durability, in either case.
-func ParseDurability(text string) (instance.Durability, error) {
-	d := instance.Durability(strings.ToLower(strings.TrimSpace(text)))
+func ParseDurability(text string) (hostnet.Durability, error) {
+	d := hostnet.Durability(strings.ToLower(strings.TrimSpace(text)))
 	return d, d.Check()
 }
 

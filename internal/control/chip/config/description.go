@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"rookery/chips"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
 )
 
@@ -28,7 +28,7 @@ type Description struct {
 	// It is off because Linux forbids them, so that such a program would crash there. Turn it on to measure. See journal/ptrace.md.
 	UserCounters bool `toml:"user_counters,omitempty" json:"user_counters,omitempty"`
 	// Durability is empty if the command is to choose.
-	Durability instance.Durability `toml:"durability,omitempty" json:"durability"`
+	Durability hostnet.Durability `toml:"durability,omitempty" json:"durability"`
 	// LeastMoves makes the balancer move at least so many running threads a second, if it finds them. It
 	// passes over processes with one thread and more than 4 MiB.
 	// That gives a load test its migrations: the typical day takes 5,000. It is off because such moves only cost: at 100 on 16

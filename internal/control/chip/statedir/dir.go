@@ -41,7 +41,7 @@ import (
 	"path/filepath"
 
 	"rookery/internal/control/chip/config"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
@@ -89,8 +89,8 @@ type Dir struct {
 	// KeyFile is where this machine has the key, which no job may read.
 	KeyFile string `json:"key_file,omitempty"`
 	// Filed has the addresses that the chip file last gave, by name. Moves has those that replace a decree's (chip/enrol.go).
-	Filed map[string]string     `json:"filed,omitempty"`
-	Moves map[int]instance.Move `json:"moves,omitempty"`
+	Filed map[string]string    `json:"filed,omitempty"`
+	Moves map[int]hostnet.Move `json:"moves,omitempty"`
 
 	// From outside, Entry is the host that was first reached.
 	Entry        int    `json:"-"`

@@ -8,14 +8,14 @@ import (
 	"strings"
 
 	"rookery/internal/control/chip/config"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 )
 
 // Instances is what package instance needs to reach the chip.
-func (d *Dir) Instances() instance.Chip {
-	chip := instance.Chip{State: d.State, Kernels: d.Kernels(), Durability: d.Durability, Here: d.Here, Entry: d.Entry, EntryAddress: d.EntryAddress, Key: d.Key, Build: d.Build}
+func (d *Dir) Instances() hostnet.Chip {
+	chip := hostnet.Chip{State: d.State, Kernels: d.Kernels(), Durability: d.Durability, Here: d.Here, Entry: d.Entry, EntryAddress: d.EntryAddress, Key: d.Key, Build: d.Build}
 	chip.Birth, chip.Moves, chip.Failures, chip.Weights = d.Birth, d.Moves, d.Failures, d.Weights
 	if d.WasLarge && d.Failures == 0 {
 		chip.Failures = 2
@@ -96,7 +96,7 @@ func (d *Dir) CheckInstances(ids ...int) error {
 }
 
 // IsOutside reports whether this machine is none of the chip's hosts.
-func (d *Dir) IsOutside() bool { return d.Here == instance.Outside }
+func (d *Dir) IsOutside() bool { return d.Here == hostnet.Outside }
 
 // AllHosts lists the hosts by their places, members or not.
 func (d *Dir) AllHosts() []config.Host {

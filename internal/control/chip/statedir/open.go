@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -105,7 +105,7 @@ func (d *Dir) decode(text []byte) error {
 		return err
 	}
 	if d.Durability == "instance" { // the first release had this second name for it
-		d.Durability = instance.Crash
+		d.Durability = hostnet.Crash
 	}
 	return d.Check()
 }

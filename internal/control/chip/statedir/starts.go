@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -127,7 +127,7 @@ func (d *Dir) FileCounter(id int) func() {
 
 // tallyBoot is empty if the instances' tallies are synced.
 func (d *Dir) tallyBoot() (boot string) {
-	if d.Durability != instance.Power {
+	if d.Durability != hostnet.Power {
 		boot, _ = d.Instances().Boot() // without it no instance starts
 	}
 	return boot

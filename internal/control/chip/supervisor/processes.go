@@ -14,6 +14,7 @@ import (
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/wait"
@@ -145,7 +146,7 @@ func (ps Processes) seal() error {
 	ids := slices.DeleteFunc(ps.Local(), func(id int) bool {
 		return hostfile.Exists(ps.Process(id).SealMark()) || !hostfile.Exists(chip.Dir(id))
 	})
-	if ps.Durability == instance.Power {
+	if ps.Durability == hostnet.Power {
 		instance.NameEnds(chip, ids)
 		return nil
 	}

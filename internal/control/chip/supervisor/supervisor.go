@@ -22,6 +22,7 @@ import (
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/folder"
@@ -116,7 +117,7 @@ func Main(state string, flags []string, sentry func(*statedir.Dir)) error {
 	if err != nil {
 		return err
 	}
-	if err := instance.CheckMembership(s.chip.Instances()); err != nil {
+	if err := hostnet.CheckMembership(s.chip.Instances()); err != nil {
 		return err
 	}
 	s.isDisowned = s.chip.SupervisorProcess().WatchClaim()

@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ import (
 )
 
 // A host has one port, and all who call it speak TLS. Other hosts bring trunks, which carry all frames
-// between instances (exchange.go). A client gets a tunnel, which ServeHost joins to one instance's
+// between instances (exchange.go). A client gets a tunnel, which Serve joins to one instance's
 // socket. So the event loop knows only unix sockets.
 
 // ErrRefused says that a host will not talk to this program.
@@ -44,7 +44,7 @@ type hostError struct {
 func (e hostError) Error() string { return e.text }
 
 const (
-	callTime = 10 * time.Second
+	CallTime = 10 * time.Second
 	// deadAfter is how long a connection may go unacknowledged before it is closed and made anew.
 	// Left to itself, TCP would wait for minutes after a long cut.
 	deadAfter = 4 * time.Second
@@ -90,13 +90,13 @@ type reply struct {
 func writeJSON(w io.Writer, v any) error {
 	text, err := json.Marshal(v)
 	if err == nil {
-		_, err = w.Write(appendFrame(nil, text))
+		_, err = w.Write(AppendFrame(nil, text))
 	}
 	return err
 }
 
 func readJSON(r io.Reader, v any) error {
-	frame, err := readFrame(r)
+	frame, err := ReadFrame(r)
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTime)
+	ctx, cancel := context.WithTimeout(ctx, CallTime)
 	defer cancel()
 	plain, err := c.dialVia(ctx, via, host, cmp.Or(req.Patience, deadAfter), req.Client)
 	if err != nil {
@@ -257,9 +257,9 @@ func CallRPCServer(ctx context.Context, chip Chip, host int, history members.His
 	return chip.callHost(ctx, host, request{RPCServer: true, History: history})
 }
 
-// ServeHost lets other hosts, and clients elsewhere, reach this host's instances and its RPCServer through a
+// Serve lets other hosts, and clients elsewhere, reach this host's instances and its RPCServer through a
 // TCP listener. It closes the listener and returns nil when ctx is done.
-func ServeHost(ctx context.Context, rpcServer RPCServer, listener net.Listener) error {
+func Serve(ctx context.Context, rpcServer RPCServer, listener net.Listener) error {
 	config, err := TLSConfig(rpcServer.Chip().Key)
 	if err != nil {
 		return err
@@ -270,21 +270,20 @@ func ServeHost(ctx context.Context, rpcServer RPCServer, listener net.Listener) 
 			_ = raw.Control(avoidPacing) // for those that it accepts
 		}
 	}
-	forExchanges.setAll()
 	x, err := startExchange(ctx, rpcServer.Chip)
 	if err != nil {
 		return err
 	}
 	callers := newLobby()
-	return acceptAll(ctx, listener, func(conn net.Conn) {
+	return AcceptAll(ctx, listener, func(conn net.Conn) {
 		plain := &wire{Conn: conn}
 		callers.enter(plain)
 		go func() { rpcServer.Chip().answer(ctx, plain, config, rpcServer, x, callers) }()
 	})
 }
 
-// acceptAll hands each connection to serve, which must not wait. It closes the listener and returns nil when ctx is done.
-func acceptAll(ctx context.Context, listener net.Listener, serve func(net.Conn)) error {
+// AcceptAll hands each connection to serve, which must not wait. It closes the listener and returns nil when ctx is done.
+func AcceptAll(ctx context.Context, listener net.Listener, serve func(net.Conn)) error {
 	// Accept fails as soon as Close has begun, and the port is free only when that has returned.
 	closed := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() { listener.Close(); close(closed) })
@@ -319,7 +318,7 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 	defer far.Close()
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	var req request
-	_ = far.SetDeadline(time.Now().Add(callTime))
+	_ = far.SetDeadline(time.Now().Add(CallTime))
 	err := callers.challenge(far)
 	if err == nil {
 		err = readJSON(far, &req)
@@ -385,7 +384,7 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 	case id < 0 || id >= c.Size() || !c.IsLocal(id): // one of the two ends has yet to learn of a change
 		err = fmt.Errorf("it does not run instance %d", id)
 	default:
-		near, err = c.connect(ctx, id, roleUnknown)
+		near, err = c.Connect(ctx, id, RoleUnknown)
 	}
 	var answer reply
 	if err != nil {

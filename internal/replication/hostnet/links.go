@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"context"
@@ -29,8 +29,8 @@ const (
 	relaysAtOnce = 3
 	// askAgainEvery is how often a caller that has no answer asks its exchange whether the way has changed.
 	askAgainEvery = 250 * time.Millisecond
-	// nextWayAfter is how long a caller from outside waits for one way before it also tries the next.
-	nextWayAfter = 500 * time.Millisecond
+	// NextWayAfter is how long a caller from outside waits for one way before it also tries the next.
+	NextWayAfter = 500 * time.Millisecond
 	// direct stands for the relay of a connection that has none.
 	direct = -1
 )
@@ -166,7 +166,7 @@ func (c Chip) Detours(ctx context.Context) (via map[int]int) {
 	} else if len(c.Hosts) > 2 {
 		ctx, cancel := context.WithTimeout(ctx, askAgainEvery)
 		defer cancel()
-		if frame, err := c.ask(ctx, theExchange, roleStatus); err == nil {
+		if frame, err := c.Ask(ctx, TheExchange, RoleStatus); err == nil {
 			_ = json.Unmarshal(frame, &via) // it is this program that wrote it
 		}
 	}
@@ -221,7 +221,7 @@ func (c Chip) callFromOutside(ctx context.Context, host int, req request) (net.C
 	if i := slices.IndexFunc(ways, func(way int) bool { return last == way }); i > 0 {
 		ways[0], ways[i] = ways[i], ways[0]
 	}
-	conn, via, err := c.callByAny(ctx, host, ways, nextWayAfter, req)
+	conn, via, err := c.callByAny(ctx, host, ways, NextWayAfter, req)
 	lastWays.Store(c.Hosts[host], via)
 	return conn, err
 }

@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"bytes"
@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/rawio"
 	"rookery/internal/replication/replica"
 )
 
@@ -21,7 +22,7 @@ import (
 // waking threads cost several times the rest of the work. The loop reads all that has come, and only then writes, so what
 // many have sent meanwhile leaves together.
 type switchboard struct {
-	poller *poller
+	poller *rawio.Poller
 	asleep atomic.Bool
 
 	mu      sync.Mutex
@@ -41,7 +42,7 @@ type jack struct {
 	wire  *wire
 	// take is given each parcel that comes, which is valid only during the call. It reports whether that made sense.
 	take   func(parcel) bool
-	outlet atomic.Pointer[outlet]
+	outlet atomic.Pointer[Outlet]
 	// delay, if set, is how long what has come is held back, for a fault.
 	delay func() time.Duration
 	// ended is closed when the connection has failed, or been closed.
@@ -75,12 +76,12 @@ const (
 var errNonsense = errors.New("what came on it made no sense")
 
 func startSwitchboard(ctx context.Context) (*switchboard, error) {
-	p, err := newPoller()
+	p, err := rawio.NewPoller()
 	if err != nil {
 		return nil, err
 	}
 	b := &switchboard{poller: p, byFD: map[int]*jack{}, in: make([]byte, 64<<10)}
-	context.AfterFunc(ctx, p.wake)
+	context.AfterFunc(ctx, p.Wake)
 	go b.loop(ctx)
 	return b, nil
 }
@@ -106,7 +107,7 @@ func (b *switchboard) flag(j *jack) bool {
 	if !j.isFlagged && !b.closed {
 		j.isFlagged, b.flagged = true, append(b.flagged, j)
 		if b.asleep.Load() {
-			b.poller.wake()
+			b.poller.Wake()
 		}
 	}
 	return !b.closed
@@ -136,7 +137,7 @@ func (b *switchboard) loop(ctx context.Context) {
 			clear(flagged)
 			continue
 		}
-		events := b.poller.wait(deadline, replica.Appetite{From: machine.Never})
+		events := b.poller.Wait(deadline, replica.Appetite{From: machine.Never})
 		b.asleep.Store(false)
 		for _, e := range events {
 			b.attend(b.byFD[int(e.Fd)], e.Events)
@@ -155,7 +156,7 @@ func (b *switchboard) close() {
 	for _, j := range b.byFD {
 		b.end(j, net.ErrClosed)
 	}
-	b.poller.close()
+	b.poller.Close()
 }
 
 // watch begins to, unless it has. TLS may have read ahead already.
@@ -164,7 +165,7 @@ func (b *switchboard) watch(j *jack) {
 		return
 	}
 	j.watched, b.byFD[j.wire.fd] = true, j
-	if err := b.poller.watch(unix.EPOLL_CTL_ADD, j.wire.fd, unix.EPOLLIN); err != nil {
+	if err := b.poller.Watch(unix.EPOLL_CTL_ADD, j.wire.fd, unix.EPOLLIN); err != nil {
 		b.end(j, err)
 	}
 	b.read(j)
@@ -179,7 +180,7 @@ func (b *switchboard) rewatch(j *jack) {
 	if j.over {
 		return
 	}
-	if err := b.poller.watch(unix.EPOLL_CTL_MOD, j.wire.fd, events); err != nil {
+	if err := b.poller.Watch(unix.EPOLL_CTL_MOD, j.wire.fd, events); err != nil {
 		b.end(j, err)
 	}
 }
@@ -204,7 +205,7 @@ func (b *switchboard) postpone(j *jack) {
 
 // attendPending does what has been postponed until now, and returns when the next is due.
 func (b *switchboard) attendPending() int64 {
-	next, t := machine.Never, now()
+	next, t := machine.Never, rawio.Now()
 	b.pending = slices.DeleteFunc(b.pending, func(j *jack) bool {
 		b.deliverDelayed(j, t)
 		if j.writeAt != 0 && j.writeAt <= t {
@@ -230,7 +231,7 @@ func (b *switchboard) deliverDelayed(j *jack, until int64) {
 // receive delivers bytes, at once or after the jack's delay.
 func (b *switchboard) receive(j *jack, data []byte) {
 	if j.delay != nil && len(data) > 0 && (len(j.delayed) > 0 || j.delay() > 0) {
-		j.delayed = append(j.delayed, delayedBytes{now() + int64(j.delay()), bytes.Clone(data)})
+		j.delayed = append(j.delayed, delayedBytes{rawio.Now() + int64(j.delay()), bytes.Clone(data)})
 		b.postpone(j)
 	} else if !j.deliver(data) {
 		b.end(j, errNonsense)
@@ -262,7 +263,7 @@ func (j *jack) deliver(data []byte) bool {
 		data = j.begun
 	}
 	rest := data
-	for size := frameSize(rest); size <= len(rest); size = frameSize(rest) {
+	for size := FrameSize(rest); size <= len(rest); size = FrameSize(rest) {
 		if size < parcelHeader || !j.take(rest[:size]) {
 			return false
 		}
@@ -271,7 +272,7 @@ func (j *jack) deliver(data []byte) bool {
 	if !continued || len(rest) < len(data) {
 		j.begun = append(emptied(j.begun), rest...) // which may write over rest
 	}
-	return frameSize(j.begun) <= maxFrame
+	return FrameSize(j.begun) <= MaxFrame
 }
 
 // write takes no more from the outlet while the socket is full, so that it is the outlet's limit that counts.
@@ -280,7 +281,7 @@ func (b *switchboard) write(j *jack) {
 		return
 	}
 	all, err := j.wire.send()
-	if o, t := j.outlet.Load(), now(); all && o != nil && t < j.wroteAt+leisureGap && o.atLeisure() {
+	if o, t := j.outlet.Load(), rawio.Now(); all && o != nil && t < j.wroteAt+leisureGap && o.atLeisure() {
 		j.writeAt = (j.wroteAt + leisureGap + leisureTick - 1) / leisureTick * leisureTick
 		b.postpone(j)
 	} else if all && o != nil {
@@ -306,8 +307,8 @@ func (b *switchboard) end(j *jack, why error) {
 	}
 	j.over, j.failure = true, why
 	delete(b.byFD, j.wire.fd)
-	_ = b.poller.watch(unix.EPOLL_CTL_DEL, j.wire.fd, 0) // a child between fork and exec would keep it watched
+	_ = b.poller.Watch(unix.EPOLL_CTL_DEL, j.wire.fd, 0) // a child between fork and exec would keep it watched
 	j.wire.release()
 	close(j.ended)
-	b.poller.park()
+	b.poller.Park()
 }

@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"crypto/tls"
@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/rawio"
 )
 
 // A wire is an ordinary connection until a switchboard seizes it. From then on no call on it waits, and Go's own poller,
@@ -76,7 +78,7 @@ func (w *wire) seize() error {
 func (w *wire) release() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	rawClose(w.fd)
+	rawio.Close(w.fd)
 	w.fd, w.unsent = -1, nil
 }
 
@@ -105,7 +107,7 @@ func (w *wire) Read(p []byte) (int, error) {
 	if w.drained {
 		return 0, errWouldWait
 	}
-	count, errno := raw(unix.SYS_READ, w.fd, p, 0)
+	count, errno := rawio.Call(unix.SYS_READ, w.fd, p, 0)
 	switch w.drained = count < len(p); {
 	case errno == unix.EAGAIN:
 		return 0, errWouldWait
@@ -165,7 +167,7 @@ func (w *wire) send() (all bool, err error) {
 	if len(w.unsent) == 0 {
 		return true, nil
 	}
-	count, errno := raw(unix.SYS_SENDTO, w.fd, w.unsent, unix.MSG_NOSIGNAL)
+	count, errno := rawio.Call(unix.SYS_SENDTO, w.fd, w.unsent, unix.MSG_NOSIGNAL)
 	switch {
 	case errno == unix.EAGAIN:
 	case errno != 0:

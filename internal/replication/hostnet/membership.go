@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"cmp"
@@ -16,7 +16,6 @@ import (
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
-	"rookery/internal/wait"
 )
 
 // A host keeps the decrees that it has learned in a file, which only grows unless the host is found to be of a history that was given up. Its instances, its exchange and its
@@ -122,7 +121,7 @@ func (m Move) Holds(r *members.Membership, host int) bool {
 	})
 }
 
-// mostHosts and mostInstances bound what the chip may grow to, so that tables need never be made again.
+// mostHosts and MostInstances bound what the chip may grow to, so that tables need never be made again.
 func (c Chip) mostHosts() int {
 	founders := c.Layout().Hosts
 	if founders < replica.LeastHosts {
@@ -131,7 +130,7 @@ func (c Chip) mostHosts() int {
 	return founders + members.MostInvited
 }
 
-func (c Chip) mostInstances() int { return c.Layout().InstancesWith(c.mostHosts()) }
+func (c Chip) MostInstances() int { return c.Layout().InstancesWith(c.mostHosts()) }
 
 // BeginMembership is for a folder that is about to become a host's, and has been given whatever decrees there are.
 func BeginMembership(chip Chip) error {
@@ -192,89 +191,13 @@ type Advice struct {
 	Shunned []int
 }
 
-func (c Chip) adviceFile() string { return filepath.Join(c.State, "advice.json") }
+func (c Chip) AdviceFile() string { return filepath.Join(c.State, "advice.json") }
 
 // SaveAdvice replaces the advice. Announce puts it in force.
-func SaveAdvice(chip Chip, a Advice) error { return replaceJSON(chip.adviceFile(), a) }
+func SaveAdvice(chip Chip, a Advice) error { return ReplaceJSON(chip.AdviceFile(), a) }
 
-// loadMembership reads the membership and the advice. What cannot be read stays as it was, until the host announces it again.
-func (n *network) loadMembership() {
-	n.cfg.Chip = n.cfg.Chip.Current()
-	if text, err := os.ReadFile(n.cfg.Chip.adviceFile()); err == nil || errors.Is(err, fs.ErrNotExist) {
-		n.advice = Advice{}
-		_ = json.Unmarshal(text, &n.advice) // a loss of power may have left it empty, and the host writes it again
-	}
-}
-
-// rearrange gives the Node what loadMembership has read. An instance that now belongs elsewhere keeps its version, and
-// so is heard by nobody until it is killed.
-func (s *server) rearrange() {
-	if chip := s.network.cfg.Chip; chip.IsLocal(s.cfg.ID) && chip.Layout().Exists(s.cfg.ID) {
-		s.node.SetLayout(chip.Layout())
-	}
-	s.node.SetAiling(s.advice.Ailing)
-}
-
-// reload reads the faults and the membership, and starts to read the clocks of new hosts.
-func (x *exchange) reload(ctx context.Context) {
-	x.reloading.Lock()
-	defer x.reloading.Unlock()
-	c := x.chip()
-	x.firewall.load(c)
-	x.placed.Store(new(c.Layout()))
-	for ; len(c.Hosts) > 1 && x.sounded < len(c.Hosts); x.sounded++ {
-		if host := x.sounded; host != x.here {
-			go x.sound(ctx, host, max(soundEvery, soundGap*time.Duration(len(c.Hosts))))
-			go x.goRound(ctx, host)
-		}
-	}
-}
-
-func (x *exchange) layout() *replica.Layout { return x.placed.Load() }
-
-// awaitConcern returns when a host is a member or is to become one, and reports false if ctx is done first.
-func (x *exchange) awaitConcern(ctx context.Context, host int) bool {
-	for !x.chip().Membership().Concerns(host) && wait.Sleep(ctx, soundEvery) {
-	}
-	return ctx.Err() == nil
-}
-
-// followMembership keeps an attachment up with the hosts. Its own host, if it has one, may have been lost or cut off, and then
-// learns nothing more. So it asks the members in turn, and does so even while all seems well: a seat moves without
-// breaking a line, and a leader that is cut off still answers. It asks sooner if a line has broken or the kernel is silent.
-func (a *Attachment) followMembership() {
-	const (
-		lookEvery = time.Second
-		askEvery  = 3 * time.Second
-	)
-	for turn, asked := 0, time.Now(); wait.Sleep(a.life, lookEvery); {
-		a.mu.Lock()
-		old, broke, heard := a.chip, a.lineBroke, a.heard
-		a.lineBroke, a.heard = false, map[int]bool{}
-		a.mu.Unlock()
-		var decrees []members.Decree
-		if broke || len(heard) == 0 || time.Since(asked) >= askEvery {
-			hosts := old.Layout().Members()
-			turn, asked = turn+1, time.Now()
-			decrees = old.Current().askDecrees(a.life, hosts[turn%len(hosts)], lookEvery)
-		}
-		if chip := old.Knowing(decrees); chip.Membership().Len() > old.Membership().Len() {
-			a.update(func() {
-				a.chip = chip
-				a.client.SetLayout(chip.Layout())
-				for id, l := range a.lines {
-					// A silent line may go round by the host that was lost.
-					if !heard[id] || chip.HostOf(id) != old.HostOf(id) || !chip.Layout().Exists(id) {
-						a.giveUp(id, l)
-					}
-				}
-			})
-		}
-	}
-}
-
-// askDecrees returns none if the host does not answer in time.
-func (c Chip) askDecrees(ctx context.Context, host int, patience time.Duration) (decrees []members.Decree) {
+// AskDecrees returns none if the host does not answer in time.
+func (c Chip) AskDecrees(ctx context.Context, host int, patience time.Duration) (decrees []members.Decree) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	conn, err := c.callHost(ctx, host, request{Membership: true})

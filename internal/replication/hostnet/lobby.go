@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"crypto/tls"
@@ -25,7 +25,7 @@ type lobby struct {
 }
 
 const (
-	mostInLobby = 512
+	MostInLobby = 512
 	// handshakeBytes is several times what a member sends before it has shown the key.
 	handshakeBytes = 8 << 10
 	logGap         = 10 * time.Second
@@ -36,7 +36,7 @@ var errLongHandshake = errors.New("it has sent too much without showing the key"
 func newLobby() *lobby {
 	limit := unix.Rlimit{Cur: 1024}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // the usual one will do
-	return &lobby{most: int(min(mostInLobby, limit.Cur/4))}
+	return &lobby{most: int(min(MostInLobby, limit.Cur/4))}
 }
 
 // enter is called before the next connection is accepted, so that the bound holds.

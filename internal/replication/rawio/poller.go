@@ -1,4 +1,4 @@
-package instance
+package rawio
 
 import (
 	"errors"
@@ -17,19 +17,19 @@ import (
 
 const maxEvents = 128
 
-// poller waits for sockets, a deadline, or another thread.
+// Poller waits for sockets, a deadline, or another thread.
 //
 // All its calls are raw. An ordinary system call wakes the runtime's monitor thread, which then polls some
 // sixty times before it sleeps again; with hundreds of instances that each wake briefly, that is most of the
 // work. The monitor goes to sleep only if it finds every goroutine parked, so the loop usually parks, in Go's
 // own poller. That takes four calls for each wake-up where one would do. So a loop that wakes often sleeps in
 // a raw call, for as long as nothing shows that the runtime wants its attention.
-type poller struct {
+type Poller struct {
 	epoll, timer, event int
 	// mail is a second epoll, for sockets that are not always worth waking for. It reports edges.
 	mail      int
-	mailArmed bool
-	mailRead  int64 // when it was last asked
+	MailArmed bool
+	MailRead  int64 // when it was last asked
 
 	file   *os.File
 	conn   syscall.RawConn
@@ -38,7 +38,7 @@ type poller struct {
 	count  int
 	armed  int64 // when the timer will go off
 
-	woke, pause int64 // the end of the last wait, and the usual time from one to the next
+	Woke, pause int64 // the end of the last wait, and the usual time from one to the next
 	parkUntil   int64
 
 	woken  atomic.Bool
@@ -56,17 +56,17 @@ const (
 	oldestMail = int64(5 * time.Millisecond)
 )
 
-func newPoller() (*poller, error) {
-	p := &poller{events: make([]unix.EpollEvent, 2*maxEvents), armed: machine.Never, pause: longestRaw}
+func NewPoller() (*Poller, error) {
+	p := &Poller{events: make([]unix.EpollEvent, 2*maxEvents), armed: machine.Never, pause: longestRaw}
 	var errs [4]error
 	p.mail, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.timer, errs[1] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	p.event, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(p.epoll, true),
-		p.watch(unix.EPOLL_CTL_ADD, p.mail, unix.EPOLLONESHOT),
-		p.watch(unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN|unix.EPOLLET),
-		p.watch(unix.EPOLL_CTL_ADD, p.event, unix.EPOLLIN|unix.EPOLLET))
+		p.Watch(unix.EPOLL_CTL_ADD, p.mail, unix.EPOLLONESHOT),
+		p.Watch(unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN|unix.EPOLLET),
+		p.Watch(unix.EPOLL_CTL_ADD, p.event, unix.EPOLLIN|unix.EPOLLET))
 	if err != nil {
 		return nil, err
 	}
@@ -79,24 +79,24 @@ func newPoller() (*poller, error) {
 	return p, err
 }
 
-func (p *poller) watch(op, fd int, events uint32) error {
+func (p *Poller) Watch(op, fd int, events uint32) error {
 	return unix.EpollCtl(p.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
 }
 
-// moveToMail stops input on a socket from ending a wait that wants no mail.
-func (p *poller) moveToMail(fd int) error {
-	return errors.Join(p.watch(unix.EPOLL_CTL_DEL, fd, 0), p.watchMail(unix.EPOLL_CTL_ADD, fd))
+// MoveToMail stops input on a socket from ending a wait that wants no mail.
+func (p *Poller) MoveToMail(fd int) error {
+	return errors.Join(p.Watch(unix.EPOLL_CTL_DEL, fd, 0), p.WatchMail(unix.EPOLL_CTL_ADD, fd))
 }
 
-// watchMail has a socket reported if it has input now, and then whenever more comes.
-func (p *poller) watchMail(op, fd int) error {
+// WatchMail has a socket reported if it has input now, and then whenever more comes.
+func (p *Poller) WatchMail(op, fd int) error {
 	return unix.EpollCtl(p.mail, op, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)})
 }
 
-// wait returns the events of sockets, and perhaps others. It may return early.
-func (p *poller) wait(deadline int64, mail replica.Appetite) []unix.EpollEvent {
-	if mail.Wakes && !p.mailArmed {
-		p.mailArmed = p.watch(unix.EPOLL_CTL_MOD, p.mail, unix.EPOLLIN|unix.EPOLLONESHOT) == nil
+// Wait returns the events of sockets, and perhaps others. It may return early.
+func (p *Poller) Wait(deadline int64, mail replica.Appetite) []unix.EpollEvent {
+	if mail.Wakes && !p.MailArmed {
+		p.MailArmed = p.Watch(unix.EPOLL_CTL_MOD, p.mail, unix.EPOLLIN|unix.EPOLLONESHOT) == nil
 	}
 	p.sleep(deadline)
 	for _, e := range p.events[:p.count] {
@@ -106,35 +106,35 @@ func (p *poller) wait(deadline int64, mail replica.Appetite) []unix.EpollEvent {
 		case p.event:
 			p.woken.Store(false)
 		case p.mail:
-			p.mailArmed, mail.From = false, 0
+			p.MailArmed, mail.From = false, 0
 		}
 	}
-	if !p.mailArmed && p.woke >= min(mail.From, p.mailRead+oldestMail) {
-		return p.readMail(p.count)
+	if !p.MailArmed && p.Woke >= min(mail.From, p.MailRead+oldestMail) {
+		return p.ReadMail(p.count)
 	}
 	return p.events[:p.count]
 }
 
-// readMail returns the events of the mail, and then so many of the last wait's. What is urgent often follows mail that was not.
-func (p *poller) readMail(kept int) []unix.EpollEvent {
-	p.mailRead = p.woke
+// ReadMail returns the events of the mail, and then so many of the last wait's. What is urgent often follows mail that was not.
+func (p *Poller) ReadMail(kept int) []unix.EpollEvent {
+	p.MailRead = p.Woke
 	copy(p.events[maxEvents:], p.events[:kept])
 	count := rawEvents(p.mail, p.events[:maxEvents], 0)
 	return append(p.events[:count], p.events[maxEvents:][:kept]...)
 }
 
 // sleep fills events.
-func (p *poller) sleep(deadline int64) {
-	t := now()
+func (p *Poller) sleep(deadline int64) {
+	t := Now()
 	switch {
 	case deadline <= t:
 		p.check(0)
-		p.woke = t
+		p.Woke = t
 		return
-	case p.brisk() && t >= p.parkUntil:
+	case p.Brisk() && t >= p.parkUntil:
 		p.arm(min(deadline, t+longestRaw), t)
 		if p.count = rawEvents(p.epoll, p.events[:maxEvents], -1); p.count == 0 {
-			p.park() // it took a signal, which is how the runtime stops a goroutine
+			p.Park() // it took a signal, which is how the runtime stops a goroutine
 		}
 	default:
 		p.arm(deadline, t)
@@ -142,16 +142,16 @@ func (p *poller) sleep(deadline int64) {
 			panic(err)
 		}
 	}
-	t = now()
-	p.pause, p.woke = p.pause+(min(t-p.woke, 2*longestRaw)-p.pause)/16, t
+	t = Now()
+	p.pause, p.Woke = p.pause+(min(t-p.Woke, 2*longestRaw)-p.pause)/16, t
 }
 
-func (p *poller) brisk() bool { return p.pause < briskPause }
+func (p *Poller) Brisk() bool { return p.pause < briskPause }
 
-// park has the loop sleep as Go expects for a while, because another goroutine has work.
-func (p *poller) park() { p.parkUntil = now() + monitorPeriod }
+// Park has the loop sleep as Go expects for a while, because another goroutine has work.
+func (p *Poller) Park() { p.parkUntil = Now() + monitorPeriod }
 
-func (p *poller) arm(deadline, t int64) {
+func (p *Poller) arm(deadline, t int64) {
 	// Setting the timer costs less than a needless wake-up, but one that is far off can wait.
 	const far = int64(2 * time.Millisecond)
 	if deadline == p.armed || deadline > p.armed && p.armed > t+far {
@@ -162,11 +162,11 @@ func (p *poller) arm(deadline, t int64) {
 		after = max(1, deadline-t)
 	}
 	p.armed = deadline
-	rawSetTimer(p.timer, after)
+	SetTimer(p.timer, after)
 }
 
-// wake ends the present wait or the next. Any goroutine may call it.
-func (p *poller) wake() {
+// Wake ends the present wait or the next. Any goroutine may call it.
+func (p *Poller) Wake() {
 	if p.woken.Swap(true) {
 		return
 	}
@@ -177,7 +177,7 @@ func (p *poller) wake() {
 	}
 }
 
-func (p *poller) close() {
+func (p *Poller) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.closed = true

@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"context"
@@ -6,18 +6,21 @@ import (
 	"sync"
 )
 
-// keptByOutlet is the largest buffer that is used again.
-const keptByOutlet = 1 << 20
+// MaxQueued is how much may wait for a peer before further frames are dropped.
+const MaxQueued = 16 << 20
+
+// KeptByOutlet is the largest buffer that is used again.
+const KeptByOutlet = 1 << 20
 
 func emptied(buf []byte) []byte {
-	if cap(buf) > keptByOutlet {
+	if cap(buf) > KeptByOutlet {
 		return nil
 	}
 	return buf[:0]
 }
 
-// An outlet is a queue of whole frames that any goroutine may add to, and that a switchboard writes out.
-type outlet struct {
+// An Outlet is a queue of whole frames that any goroutine may add to, and that a switchboard writes out.
+type Outlet struct {
 	limit int
 	ready chan struct{} // has a token if there may be frames and no jack
 
@@ -28,13 +31,13 @@ type outlet struct {
 	prompt bool
 }
 
-func (o *outlet) init(limit int) { o.limit, o.ready = limit, make(chan struct{}, 1) }
+func (o *Outlet) Init(limit int) { o.limit, o.ready = limit, make(chan struct{}, 1) }
 
-// put copies frames, or drops them if too much waits already.
-func (o *outlet) put(frames []byte) { o.putAt(false, frames) }
+// Put copies frames, or drops them if too much waits already.
+func (o *Outlet) Put(frames []byte) { o.putAt(false, frames) }
 
 // putAt is put, for frames that may be at leisure: see replica.AtLeisure.
-func (o *outlet) putAt(leisure bool, frames []byte) {
+func (o *Outlet) putAt(leisure bool, frames []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.prompt = o.prompt || !leisure
@@ -44,7 +47,7 @@ func (o *outlet) putAt(leisure bool, frames []byte) {
 	o.announce()
 }
 
-func (o *outlet) announce() {
+func (o *Outlet) announce() {
 	if o.jack != nil {
 		o.jack.board.flag(o.jack)
 	} else if len(o.out) > 0 {
@@ -60,7 +63,7 @@ func signal(token chan struct{}) {
 }
 
 // plug has the frames written to j from now on.
-func (o *outlet) plug(j *jack) {
+func (o *Outlet) plug(j *jack) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	j.outlet.Store(o)
@@ -69,7 +72,7 @@ func (o *outlet) plug(j *jack) {
 }
 
 // unplug undoes plug, unless another jack has taken j's place.
-func (o *outlet) unplug(j *jack) {
+func (o *Outlet) unplug(j *jack) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.jack == j {
@@ -79,7 +82,7 @@ func (o *outlet) unplug(j *jack) {
 }
 
 // take returns all that waits for j, in exchange for an empty buffer.
-func (o *outlet) take(j *jack, empty []byte) (frames []byte) {
+func (o *Outlet) take(j *jack, empty []byte) (frames []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.jack != j {
@@ -90,13 +93,13 @@ func (o *outlet) take(j *jack, empty []byte) (frames []byte) {
 }
 
 // atLeisure reports that there are frames, and that they can all wait.
-func (o *outlet) atLeisure() bool {
+func (o *Outlet) atLeisure() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return len(o.out) > 0 && !o.prompt
 }
 
-func (o *outlet) discard() {
+func (o *Outlet) discard() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.out = nil
@@ -107,7 +110,7 @@ func (o *outlet) discard() {
 }
 
 // await waits until there is something to write, or reports that ctx is done.
-func (o *outlet) await(ctx context.Context) bool {
+func (o *Outlet) await(ctx context.Context) bool {
 	select {
 	case <-o.ready:
 		signal(o.ready)
@@ -116,8 +119,8 @@ func (o *outlet) await(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// drain writes what comes without a switchboard, until that fails or ctx is done.
-func (o *outlet) drain(ctx context.Context, w io.Writer) {
+// Drain writes what comes without a switchboard, until that fails or ctx is done.
+func (o *Outlet) Drain(ctx context.Context, w io.Writer) {
 	var frames []byte
 	for {
 		select {

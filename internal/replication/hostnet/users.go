@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"bufio"
@@ -128,18 +128,18 @@ func newUserTunnel(conn net.Conn, pass Pass) *userTunnel {
 
 func (t *userTunnel) Read(into []byte) (int, error) {
 	if len(t.unread) == 0 {
-		frame, err := readFrame(t.frames)
+		frame, err := ReadFrame(t.frames)
 		if err != nil {
 			return 0, err
 		}
-		ok := bytes.Equal(frame, hello{role: roleClient}.encode())
+		ok := bytes.Equal(frame, Hello{Role: RoleClient}.Encode())
 		if t.greeted {
 			frame, ok = replica.MarkMessages(frame, t.mark)
 		}
 		if !ok {
 			return 0, errNonsense
 		}
-		t.unread, t.greeted = appendFrame(nil, frame), true
+		t.unread, t.greeted = AppendFrame(nil, frame), true
 	}
 	count := copy(into, t.unread)
 	t.unread = t.unread[count:]

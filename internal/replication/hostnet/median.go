@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"rookery/internal/replication/rawio"
 	"rookery/internal/replication/replica"
 	"rookery/internal/wait"
 )
@@ -40,7 +41,7 @@ type clocks struct {
 	mu     sync.Mutex
 	ahead  map[int]int64 // by host, for those that answer
 	silent []int         // the hosts that have ever failed to
-	date   date          // ahead of uptime
+	date   Offset        // ahead of uptime
 	// doubted says that the date is one host's word against another's.
 	doubted bool
 	told    time.Duration // how far ahead people were last told that this host's clock is
@@ -59,7 +60,7 @@ func (c *clocks) heard(host int, reading, asked, answered int64) {
 	c.ahead[host] = max(least, min(estimate, most))
 	if len(c.ahead) > 1 {
 		all := slices.Sorted(maps.Values(c.ahead))
-		c.date.set(all[(len(all)-1)/2])
+		c.date.Set(all[(len(all)-1)/2])
 		c.doubted = len(all) == 2 && time.Duration(all[1]-all[0]) > ClockTolerance
 	}
 }
@@ -71,8 +72,8 @@ func (c *clocks) lost(host int) {
 	if !slices.Contains(c.silent, host) {
 		c.silent = append(c.silent, host)
 	}
-	if delete(c.ahead, host); !c.date.known && c.selfSufficient {
-		c.date.set(c.ahead[c.here])
+	if delete(c.ahead, host); !c.date.Known && c.selfSufficient {
+		c.date.Set(c.ahead[c.here])
 	}
 }
 
@@ -90,8 +91,8 @@ func (c *clocks) census() (tried, heard map[int]bool) {
 	return tried, heard
 }
 
-// A toldDate is what an exchange tells its instances.
-type toldDate struct {
+// A ToldDate is what an exchange tells its instances.
+type ToldDate struct {
 	AheadOfUptime int64
 	Doubted       bool
 }
@@ -109,20 +110,20 @@ func (x *exchange) dateNotice() parcel {
 func (c *clocks) notice() parcel {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.date.known {
+	if !c.date.Known {
 		return nil
 	}
-	frame, _ := binary.Append(appendAddress(nil, everyone, everyone, replica.Urgent), binary.LittleEndian, toldDate{c.date.ahead, c.doubted}) // it fails only for other types
-	return appendFrame(nil, frame)
+	frame, _ := binary.Append(AppendAddress(nil, Everyone, Everyone, replica.Urgent), binary.LittleEndian, ToldDate{c.date.Ahead, c.doubted}) // it fails only for other types
+	return AppendFrame(nil, frame)
 }
 
 // warn logs when this host's clock has gone wrong, and when it is right again.
 func (c *clocks) warn() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	off := time.Duration(c.ahead[c.here] - c.date.ahead)
+	off := time.Duration(c.ahead[c.here] - c.date.Ahead)
 	switch wrong := off.Abs() > ClockTolerance; {
-	case !c.date.known:
+	case !c.date.Known:
 	case wrong && (off-c.told).Abs() > ClockTolerance:
 		c.told = off
 		log.Printf("this host's clock is %s the chip's, which follows the other hosts: set it right", AheadOrBehind(off))
@@ -167,16 +168,16 @@ func (x *exchange) keepDate(ctx context.Context, chip Chip) {
 }
 
 func (x *exchange) readOwnClock() {
-	asked := uptime()
+	asked := rawio.Uptime()
 	reading := x.chip().Clock().UnixNano()
-	x.clocks.heard(x.here, reading, asked, uptime())
+	x.clocks.heard(x.here, reading, asked, rawio.Uptime())
 }
 
 func (x *exchange) tellDate() {
 	notice := x.dateNotice()
 	for _, d := range x.doors {
 		if notice != nil && d.open.Load() > 0 {
-			d.lanes[replica.Urgent].put(notice)
+			d.lanes[replica.Urgent].Put(notice)
 		}
 	}
 }
@@ -215,16 +216,16 @@ func (x *exchange) sound(ctx context.Context, host int, every time.Duration) {
 
 func (x *exchange) readClock(conn net.Conn, host int, patience time.Duration) error {
 	var reading [16]byte
-	asked := uptime()
+	asked := rawio.Uptime()
 	_ = conn.SetDeadline(time.Now().Add(patience)) // it fails only if the write will
 	_, err := conn.Write(reading[:1])
 	if err == nil {
 		_, err = io.ReadFull(conn, reading[:])
 	}
 	if err == nil {
-		answered := uptime()
+		answered := rawio.Uptime()
 		if steady := int64(binary.LittleEndian.Uint64(reading[8:])); steady != 0 {
-			x.chip().raiseSteady(steady - answered)
+			x.chip().RaiseSteady(steady - answered)
 		}
 		x.clocks.heard(host, int64(binary.LittleEndian.Uint64(reading[:])), asked, answered)
 	}
@@ -237,9 +238,9 @@ func (c Chip) serveClock(conn net.Conn) {
 		if _, err := conn.Read(buf[:1]); err != nil {
 			return
 		}
-		steady, known := c.steady()
+		steady, known := c.Steady()
 		if known {
-			steady += uptime()
+			steady += rawio.Uptime()
 		}
 		binary.LittleEndian.PutUint64(buf, uint64(c.Clock().UnixNano()))
 		binary.LittleEndian.PutUint64(buf[8:], uint64(steady))

@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 func TestParcelsArriveHoweverTheStreamIsCut(t *testing.T) {
 	var stream []byte
 	for _, size := range []int{0, 3, 200, 1, 90, 0, 300} {
-		stream = appendFrame(stream, append(appendAddress(nil, 1, 2, replica.Urgent), bytes.Repeat([]byte{0xff}, size)...))
+		stream = AppendFrame(stream, append(AppendAddress(nil, 1, 2, replica.Urgent), bytes.Repeat([]byte{0xff}, size)...))
 	}
 	for piece := 1; piece <= len(stream); piece++ {
 		var got []byte

@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"context"
@@ -40,7 +40,7 @@ type exchange struct {
 
 // door is the way to one of this host's instances. Frames wait there for one that is yet to start.
 type door struct {
-	lanes   [replica.Lanes]outlet
+	lanes   [replica.Lanes]Outlet
 	started atomic.Bool
 	open    atomic.Int32 // connections. Those of a dead process may outlast the start of the next
 }
@@ -48,7 +48,7 @@ type door struct {
 // trunk is the way to another host. It is connected when first needed. The host with the greater number sends on the
 // connection that the other has made, if there is one, so that TCP's acknowledgements find a ride.
 type trunk struct {
-	outlet
+	Outlet
 	host int
 	lane replica.Lane // Urgent or Bulk
 	// used says, by instance, who has sent on it since it last failed.
@@ -57,19 +57,19 @@ type trunk struct {
 	offered chan *jack
 }
 
-// redialAfter keeps a host that refuses from costing a handshake for every frame.
-const redialAfter = 50 * time.Millisecond
+// RedialAfter keeps a host that refuses from costing a handshake for every frame.
+const RedialAfter = 50 * time.Millisecond
 
 // startExchange serves the instances until ctx is done.
 func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 	c := chip()
-	listener, err := c.listenAs(theExchange)
+	listener, err := c.ListenAs(TheExchange)
 	if err != nil {
-		return nil, fmt.Errorf("cannot listen in %s: %w", c.socketsPath(), err)
+		return nil, fmt.Errorf("cannot listen in %s: %w", c.SocketsPath(), err)
 	}
 	x := &exchange{
 		chip: chip, here: c.Here,
-		doors: make([]*door, c.mostInstances()), trunks: make([][replica.Lanes]*trunk, c.mostHosts()),
+		doors: make([]*door, c.MostInstances()), trunks: make([][replica.Lanes]*trunk, c.mostHosts()),
 	}
 	for _, lane := range []replica.Lane{replica.Urgent, replica.Bulk} {
 		if x.boards[lane], err = startSwitchboard(ctx); err != nil {
@@ -81,7 +81,7 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 	for id := range x.doors {
 		x.doors[id] = new(door)
 		for lane := range replica.Lanes {
-			x.doors[id].lanes[lane].init(maxQueued)
+			x.doors[id].lanes[lane].Init(MaxQueued)
 		}
 	}
 	x.firewall.callers = map[*wire]int{}
@@ -91,14 +91,14 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 	for host := range x.trunks {
 		for _, lane := range []replica.Lane{replica.Urgent, replica.Bulk} {
 			t := &trunk{host: host, lane: lane, used: make([]atomic.Bool, len(x.doors)), offered: make(chan *jack, 1)}
-			t.init(4 * maxQueued)
+			t.Init(4 * MaxQueued)
 			x.trunks[host][lane] = t
 			go x.keep(ctx, t)
 		}
 		x.trunks[host][replica.Mail] = x.trunks[host][replica.Urgent]
 	}
 	x.keepDate(ctx, c)
-	go acceptAll(ctx, listener, func(conn net.Conn) { go x.serveInstance(ctx, &wire{Conn: conn}) })
+	go AcceptAll(ctx, listener, func(conn net.Conn) { go x.serveInstance(ctx, &wire{Conn: conn}) })
 	return x, nil
 }
 
@@ -107,42 +107,42 @@ func (x *exchange) serveInstance(life context.Context, conn net.Conn) {
 	ctx, cancel := context.WithCancel(life)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	frame, _ := readFrame(conn)
-	h, ok := decodeHello(frame, len(x.doors))
-	if ok && h.role == roleFaults {
+	frame, _ := ReadFrame(conn)
+	h, ok := DecodeHello(frame, len(x.doors))
+	if ok && h.Role == RoleFaults {
 		x.reload(life) // what that starts must outlast this call
 	}
-	if ok && h.role != roleInstance {
+	if ok && h.Role != RoleInstance {
 		_ = writeJSON(conn, x.detours()) // the caller notices
 		return
 	}
 	if !ok {
 		return
 	}
-	d := x.doors[h.id]
+	d := x.doors[h.ID]
 	d.open.Add(1)
 	d.started.Store(true)
-	if h.lane == replica.Urgent {
+	if h.Lane == replica.Urgent {
 		_, _ = conn.Write(x.dateNotice()) // an error shows again in reading
 	}
-	j := x.boards[h.lane].connect(&jack{conn: conn, take: func(p parcel) bool {
-		if !x.addressed(p) || p.to() == everyone {
+	j := x.boards[h.Lane].connect(&jack{conn: conn, take: func(p parcel) bool {
+		if !x.addressed(p) || p.to() == Everyone {
 			return false
 		}
-		t := x.trunks[x.layout().HostOf(p.to())][h.lane]
-		t.used[h.id].Store(true)
+		t := x.trunks[x.layout().HostOf(p.to())][h.Lane]
+		t.used[h.ID].Store(true)
 		t.putAt(p.atLeisure(), p)
 		return true
 	}})
-	d.lanes[h.lane].plug(j)
+	d.lanes[h.Lane].plug(j)
 	<-j.ended
-	d.lanes[h.lane].unplug(j)
+	d.lanes[h.Lane].unplug(j)
 	d.open.Add(-1)
-	d.lanes[h.lane].discard()
-	if layout := x.layout(); h.lane == replica.Urgent && layout.HostOf(h.id) == x.here { // so the news comes after its last words
+	d.lanes[h.Lane].discard()
+	if layout := x.layout(); h.Lane == replica.Urgent && layout.HostOf(h.ID) == x.here { // so the news comes after its last words
 		for _, host := range layout.Members() {
 			if host != x.here {
-				x.trunks[host][replica.Urgent].put(lossNotice(h.id, everyone))
+				x.trunks[host][replica.Urgent].Put(lossNotice(h.ID, Everyone))
 			}
 		}
 	}
@@ -150,7 +150,7 @@ func (x *exchange) serveInstance(life context.Context, conn net.Conn) {
 
 // addressed reports whether a parcel's header makes sense.
 func (x *exchange) addressed(p parcel) bool {
-	return p.from() < len(x.doors) && (p.to() < len(x.doors) || p.to() == everyone && p.isNotice()) && p.lane() < replica.Lanes
+	return p.from() < len(x.doors) && (p.to() < len(x.doors) || p.to() == Everyone && p.isNotice()) && p.lane() < replica.Lanes
 }
 
 // connectTrunk has what comes on a connection from a host handed out.
@@ -174,10 +174,10 @@ func (x *exchange) handOut(p parcel) bool {
 	if !x.addressed(p) {
 		return false
 	}
-	if p.to() == everyone {
+	if p.to() == Everyone {
 		for _, d := range x.doors {
 			if d.open.Load() > 0 {
-				d.lanes[p.lane()].put(p)
+				d.lanes[p.lane()].Put(p)
 			}
 		}
 		return true
@@ -185,9 +185,9 @@ func (x *exchange) handOut(p parcel) bool {
 	switch d := x.doors[p.to()]; {
 	case x.layout().HostOf(p.to()) != x.here:
 	case !d.started.Load() || d.open.Load() > 0:
-		d.lanes[p.lane()].put(p)
+		d.lanes[p.lane()].Put(p)
 	case !p.isNotice():
-		x.trunks[x.layout().HostOf(p.from())][replica.Urgent].put(lossNotice(p.to(), p.from()))
+		x.trunks[x.layout().HostOf(p.from())][replica.Urgent].Put(lossNotice(p.to(), p.from()))
 	}
 	return true
 }
@@ -208,7 +208,7 @@ func (x *exchange) keep(ctx context.Context, t *trunk) {
 		if again {
 			began := time.Now()
 			broken = t.carry(lasts, x.connectTrunk(conn, t.host, t.lane), via)
-			wait.Sleep(lasts, redialAfter-time.Since(began))
+			wait.Sleep(lasts, RedialAfter-time.Since(began))
 			continue
 		}
 		if errors.Is(err, ErrRefused) {
@@ -221,7 +221,7 @@ func (x *exchange) keep(ctx context.Context, t *trunk) {
 			t.discard()
 			x.reportLoss(t)
 		}
-		time.Sleep(redialAfter)
+		time.Sleep(RedialAfter)
 	}
 }
 
@@ -260,12 +260,12 @@ func (x *exchange) reportLoss(t *trunk) {
 	layout := x.layout()
 	for id := range x.doors {
 		if layout.Exists(id) && layout.HostOf(id) == t.host {
-			notices = append(notices, lossNotice(id, everyone)...)
+			notices = append(notices, lossNotice(id, Everyone)...)
 		}
 	}
 	for id, d := range x.doors {
 		if t.used[id].Swap(false) {
-			d.lanes[replica.Urgent].put(notices)
+			d.lanes[replica.Urgent].Put(notices)
 		}
 	}
 }
@@ -276,21 +276,45 @@ func (x *exchange) reportLoss(t *trunk) {
 type parcel []byte
 
 const (
-	parcelHeader = frameHeader + addressSize
-	addressSize  = 5
-	everyone     = 1<<16 - 1
+	parcelHeader = FrameHeader + AddressSize
+	AddressSize  = 5
+	Everyone     = 1<<16 - 1
 )
 
-func appendAddress(buf []byte, from, to int, lane replica.Lane) []byte {
+func AppendAddress(buf []byte, from, to int, lane replica.Lane) []byte {
 	return append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(buf, uint16(from)), uint16(to)), byte(lane))
 }
 
 func lossNotice(lost, to int) parcel {
-	return appendFrame(nil, appendAddress(nil, lost, to, replica.Urgent))
+	return AppendFrame(nil, AppendAddress(nil, lost, to, replica.Urgent))
 }
 
-func (p parcel) from() int          { return int(binary.LittleEndian.Uint16(p[frameHeader:])) }
-func (p parcel) to() int            { return int(binary.LittleEndian.Uint16(p[frameHeader+2:])) }
-func (p parcel) lane() replica.Lane { return replica.Lane(p[frameHeader+4]) &^ replica.AtLeisure }
-func (p parcel) atLeisure() bool    { return replica.Lane(p[frameHeader+4])&replica.AtLeisure != 0 }
+func (p parcel) from() int          { return int(binary.LittleEndian.Uint16(p[FrameHeader:])) }
+func (p parcel) to() int            { return int(binary.LittleEndian.Uint16(p[FrameHeader+2:])) }
+func (p parcel) lane() replica.Lane { return replica.Lane(p[FrameHeader+4]) &^ replica.AtLeisure }
+func (p parcel) atLeisure() bool    { return replica.Lane(p[FrameHeader+4])&replica.AtLeisure != 0 }
 func (p parcel) isNotice() bool     { return len(p) == parcelHeader }
+
+// reload reads the faults and the membership, and starts to read the clocks of new hosts.
+func (x *exchange) reload(ctx context.Context) {
+	x.reloading.Lock()
+	defer x.reloading.Unlock()
+	c := x.chip()
+	x.firewall.load(c)
+	x.placed.Store(new(c.Layout()))
+	for ; len(c.Hosts) > 1 && x.sounded < len(c.Hosts); x.sounded++ {
+		if host := x.sounded; host != x.here {
+			go x.sound(ctx, host, max(soundEvery, soundGap*time.Duration(len(c.Hosts))))
+			go x.goRound(ctx, host)
+		}
+	}
+}
+
+func (x *exchange) layout() *replica.Layout { return x.placed.Load() }
+
+// awaitConcern returns when a host is a member or is to become one, and reports false if ctx is done first.
+func (x *exchange) awaitConcern(ctx context.Context, host int) bool {
+	for !x.chip().Membership().Concerns(host) && wait.Sleep(ctx, soundEvery) {
+	}
+	return ctx.Err() == nil
+}

@@ -1,4 +1,4 @@
-package instance
+package rawio
 
 import (
 	"unsafe"
@@ -6,10 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These calls do not tell Go's scheduler of themselves: see poller.
-
-// raw makes a system call on a descriptor and a buffer that is not empty.
-func raw(call uintptr, fd int, data []byte, arg int64) (int, unix.Errno) {
+// Call makes a system call on a descriptor and a buffer that is not empty.
+func Call(call uintptr, fd int, data []byte, arg int64) (int, unix.Errno) {
 	for {
 		n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(arg), 0, 0)
 		if errno != unix.EINTR {
@@ -18,8 +16,8 @@ func raw(call uintptr, fd int, data []byte, arg int64) (int, unix.Errno) {
 	}
 }
 
-// rawSendBoth sends as much as it can of two buffers that are not empty, and returns how much.
-func rawSendBoth(fd int, first, second []byte) int {
+// SendBoth sends as much as it can of two buffers that are not empty, and returns how much.
+func SendBoth(fd int, first, second []byte) int {
 	parts := [2]unix.Iovec{{Base: &first[0]}, {Base: &second[0]}}
 	parts[0].SetLen(len(first))
 	parts[1].SetLen(len(second))
@@ -43,7 +41,7 @@ func rawEvents(epoll int, events []unix.EpollEvent, timeout int) int {
 	panic(errno)
 }
 
-func rawConnect(fd int, path string) error {
+func Connect(fd int, path string) error {
 	address := unix.RawSockaddrUnix{Family: unix.AF_UNIX}
 	copy(unsafe.Slice((*byte)(unsafe.Pointer(&address.Path)), len(address.Path)-1), path)
 	if _, _, errno := unix.RawSyscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&address)), unix.SizeofSockaddrUnix); errno != 0 {
@@ -52,7 +50,7 @@ func rawConnect(fd int, path string) error {
 	return nil
 }
 
-func rawAccept(listener int) (int, error) {
+func Accept(listener int) (int, error) {
 	fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 	if errno != 0 {
 		return 0, errno
@@ -60,19 +58,19 @@ func rawAccept(listener int) (int, error) {
 	return int(fd), nil
 }
 
-func rawSendBuffer(fd int, size int32) {
+func SendBuffer(fd int, size int32) {
 	unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, uintptr(unsafe.Pointer(&size)), 4, 0)
 }
 
-// rawSetTimer has a timer go off once, after so many nanoseconds. With 0 it stops it.
-func rawSetTimer(timer int, after int64) {
+// SetTimer has a timer go off once, after so many nanoseconds. With 0 it stops it.
+func SetTimer(timer int, after int64) {
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(after)}
 	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 }
 
-func rawStatfs(fd int, st *unix.Statfs_t) unix.Errno {
+func Statfs(fd int, st *unix.Statfs_t) unix.Errno {
 	_, _, errno := unix.RawSyscall(unix.SYS_FSTATFS, uintptr(fd), uintptr(unsafe.Pointer(st)), 0)
 	return errno
 }
 
-func rawClose(fd int) { unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) }
+func Close(fd int) { unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) }

@@ -1,4 +1,4 @@
-package instance
+package hostnet
 
 import (
 	"bytes"
@@ -32,7 +32,7 @@ func hostThatDenies(t *testing.T, liveness bool) Chip {
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	}
-	go acceptAll(t.Context(), listener, func(conn net.Conn) { go answer(conn) })
+	go AcceptAll(t.Context(), listener, func(conn net.Conn) { go answer(conn) })
 	return Chip{Hosts: []string{listener.Addr().String()}, Here: Outside, Key: key, Kernels: 3}
 }
 

@@ -1,13 +1,11 @@
-package instance
+package hostnet
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
-	"log"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 )
@@ -39,7 +37,7 @@ type Link struct {
 	To   int `json:"to"`
 }
 
-func (c Chip) faultsFile() string { return filepath.Join(c.State, "faults.json") }
+func (c Chip) FaultsFile() string { return filepath.Join(c.State, "faults.json") }
 
 // SetFaults replaces the faults in force, for instances that run now and for those that start or
 // wake later. It returns when all that answer have applied them.
@@ -66,15 +64,15 @@ func SetFaults(chip Chip, f Faults) error {
 }
 
 func setLocalFaults(chip Chip, f Faults) error {
-	err := replaceJSON(chip.faultsFile(), f)
+	err := ReplaceJSON(chip.FaultsFile(), f)
 	if err == nil {
 		Announce(chip)
 	}
 	return err
 }
 
-// replaceJSON writes a file that need not outlive a boot.
-func replaceJSON(path string, v any) error {
+// ReplaceJSON writes a file that need not outlive a boot.
+func ReplaceJSON(path string, v any) error {
 	text, err := json.Marshal(v)
 	if err != nil {
 		return err
@@ -97,7 +95,7 @@ func replaceJSON(path string, v any) error {
 // that answer have.
 func Announce(chip Chip) {
 	var wg sync.WaitGroup
-	for id := theExchange; id < chip.Size(); id++ {
+	for id := TheExchange; id < chip.Size(); id++ {
 		if !chip.IsLocal(id) {
 			continue
 		}
@@ -105,7 +103,7 @@ func Announce(chip Chip) {
 			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 			defer cancel()
 			// One that is dead reads the file when it starts, and one that is paused finds this call.
-			_, _ = chip.ask(ctx, id, roleFaults)
+			_, _ = chip.Ask(ctx, id, RoleFaults)
 		})
 	}
 	wg.Wait()
@@ -114,7 +112,7 @@ func Announce(chip Chip) {
 // CurrentFaults returns the faults in force.
 func CurrentFaults(chip Chip) (Faults, error) {
 	var f Faults
-	text, err := os.ReadFile(chip.faultsFile())
+	text, err := os.ReadFile(chip.FaultsFile())
 	if os.IsNotExist(err) {
 		return f, nil
 	}
@@ -122,35 +120,4 @@ func CurrentFaults(chip Chip) (Faults, error) {
 		err = json.Unmarshal(text, &f)
 	}
 	return f, err
-}
-
-// filter is the faults as one instance applies them, to what it sends and to what it receives.
-type filter struct {
-	Delay, skew     time.Duration
-	cutOff, isMuted []bool // by instance; nil on a healthy network
-	broken          []Link
-}
-
-func (f *filter) passes(from, to int) bool {
-	return f.cutOff == nil || !f.isMuted[from] && !f.cutOff[from] && !f.cutOff[to] && !slices.Contains(f.broken, Link{from, to})
-}
-
-func (n *network) loadFaults() {
-	n.loadMembership()
-	faults, err := CurrentFaults(n.cfg.Chip)
-	if err != nil {
-		log.Printf("cannot read %s, so the faults stay as they were: %v", n.cfg.Chip.faultsFile(), err)
-		return
-	}
-	n.filter = filter{Delay: faults.Delay, skew: faults.Skew[n.cfg.Chip.Here], broken: faults.Links}
-	injected.load(faults, n.cfg.Chip)
-	if len(faults.Cuts)+len(faults.Mute)+len(faults.Links)+len(n.advice.Shunned) == 0 {
-		return
-	}
-	for id := range n.cfg.Chip.mostInstances() {
-		parts := func(set []int) bool { return slices.Contains(set, id) != slices.Contains(set, n.cfg.ID) }
-		shunned := slices.Contains(n.advice.Shunned, n.cfg.Chip.HostOf(id))
-		n.filter.cutOff = append(n.filter.cutOff, shunned || slices.ContainsFunc(faults.Cuts, parts))
-		n.filter.isMuted = append(n.filter.isMuted, slices.Contains(faults.Mute, id))
-	}
 }
