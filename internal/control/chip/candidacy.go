@@ -32,7 +32,7 @@ func (c *Chip) noteCandidacy(process string) error {
 func (c *Chip) createShare() error {
 	wasHere := func(process string) bool { return process != "" && hostfile.Exists(c.candidacy(process)) }
 	if r := c.Membership(); slices.ContainsFunc(c.Founders, wasHere) && r.Layout().Version() == 0 {
-		if err := errors.Join(instance.MarkUnborn(c.Instances()), c.writeVote(members.Vote{Number: r.Len()})); err != nil {
+		if err := errors.Join(instance.MarkUnborn(c.Instances()), stateFolder{c}.WriteVote(members.Vote{Number: r.Len()})); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@
 //	rpcClient    calls the other hosts, whose rpcServer answers (rpc.go)
 //	Files        keeps enough copies of images and of jobs' folders
 //	Chip         what commands do to a whole chip
-//	Share        the life of one host, with its controller
+//	Share        the life of one host, with its controller (package controller)
 //
 // Instances and the supervisor are the calling program itself, so that program must call Main first.
 package chip

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/replication/hostnet"
@@ -129,6 +131,6 @@ func (o *rpcServer) enrol(ctx context.Context, waiting func(string)) (Chip, erro
 			return c, cmp.Or(err, c.markUnfilled(record.Unfilled))
 		}
 		waiting(fmt.Sprintf("waiting for `rookery hosts add %s %s` on one of the chip's hosts", self.Name, self.Address))
-		wait.Sleep(ctx, heartbeatEvery)
+		wait.Sleep(ctx, controller.HeartbeatEvery)
 	}
 }

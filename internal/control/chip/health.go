@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 	"rookery/internal/wait"
@@ -33,7 +35,7 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 			return true
 		}
 		layout := c.Layout()
-		asked := c.query(ctx, slices.DeleteFunc(waiting, func(id int) bool { return !layout.Exists(id) }), glance)
+		asked := c.query(ctx, slices.DeleteFunc(waiting, func(id int) bool { return !layout.Exists(id) }), controller.Glance)
 		waiting = waiting[:0]
 		for _, inst := range asked {
 			if inst.State != instance.Up {
@@ -65,7 +67,7 @@ func (c *Chip) verifyDisks(ctx context.Context) (err error) {
 	stopped := wait.Until(ctx, func() bool {
 		var due []int
 		since, amiss := time.Since(began), false
-		for _, inst := range c.query(ctx, slices.DeleteFunc(c.All(), func(id int) bool { return verified[id] }), glance) {
+		for _, inst := range c.query(ctx, slices.DeleteFunc(c.All(), func(id int) bool { return verified[id] }), controller.Glance) {
 			switch {
 			case inst.State != instance.Up:
 				amiss = true
@@ -75,7 +77,7 @@ func (c *Chip) verifyDisks(ctx context.Context) (err error) {
 				verified[inst.ID] = true
 			}
 		}
-		if c.query(ctx, due, verify); amiss {
+		if c.query(ctx, due, controller.Verify); amiss {
 			err = c.Ready(ctx)
 		}
 		return err != nil || len(due) == 0 && !amiss
@@ -142,7 +144,7 @@ func (c *Chip) watch(ctx context.Context, which func() []int, lookout *Lookout) 
 		if len(groups) == 0 {
 			continue
 		}
-		some := c.query(ctx, groups[uint64(second.Unix())%uint64(len(groups))], glance)
+		some := c.query(ctx, groups[uint64(second.Unix())%uint64(len(groups))], controller.Glance)
 		if err := c.diagnose(some); err != nil {
 			return err
 		}

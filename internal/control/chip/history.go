@@ -6,43 +6,14 @@ import (
 	"fmt"
 	"slices"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/storage/hostfile"
 )
 
 // Hosts whose decrees have parted ways (members/history.go) greet each other, and do nothing else together.
-//
-// Invariant: a host's instances are shown as up only once it is marked. That is, it has a decree which was made after the last moment at which no
-// member ran, or there has been no such moment. Only at such a moment can the chip have been put back whole.
-
-var errUnmarked = errors.New("all hosts have started again, and have yet to agree that they go on from here")
-
-// checkMarked is nil for a host that is marked. There is no controller on fewer than three hosts, and no decree.
-func (s *controller) checkMarked() error {
-	if s == nil {
-		return nil
-	}
-	r := s.chip.Membership()
-	if r.IsMarkedBy(s.process) || slices.ContainsFunc(r.Layout().Members(), func(host int) bool {
-		p := s.peer(host)
-		return p.Marked && p.Known <= r.Len() || r.IsMarkedBy(p.Process)
-	}) {
-		s.update(func() { s.own.Marked = true })
-	}
-	if !s.peer(s.chip.Here).Marked {
-		return errUnmarked
-	}
-	return nil
-}
-
-// needsMark reports that there is no marked member to learn from.
-func (s *controller) needsMark(r *members.Membership) bool {
-	return s.checkMarked() != nil && !slices.ContainsFunc(r.Layout().Members(), func(host int) bool {
-		p := s.peer(host)
-		return p.Marked && p.isHeard()
-	})
-}
 
 // mostAgreed returns the greeting whose decrees agree with those of the most, and how many they are. Of equals it takes the one that has most decrees.
 func mostAgreed(heard []greeting) (best greeting, backers int) {
@@ -70,14 +41,14 @@ type outvoted []members.Decree
 func (outvoted) Error() string { return "this host is of a history that was given up" }
 
 // checkHistory returns an outvoted, or nil.
-func (s *controller) checkHistory(ctx context.Context) error {
-	r := s.chip.Membership()
+func (c *Chip) checkHistory(ctx context.Context, st *controller.Controller) error {
+	r := c.Membership()
 	most := len(r.Layout().Members())/2 + 1
-	estranged := slices.DeleteFunc(r.Layout().Members(), func(host int) bool { return !s.peer(host).estranged })
+	estranged := st.Estranged(r.Layout())
 	if len(estranged) < most {
 		return nil
 	}
-	heard := slices.DeleteFunc(s.chip.peers().greetings(ctx, estranged), func(g greeting) bool { return members.Agree(g.Decrees, r.Decrees()) })
+	heard := slices.DeleteFunc(c.peers().greetings(ctx, estranged), func(g greeting) bool { return members.Agree(g.Decrees, r.Decrees()) })
 	if theirs, backers := mostAgreed(heard); backers >= most {
 		return outvoted(theirs.Decrees)
 	}

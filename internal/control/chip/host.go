@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/limits"
 	"rookery/internal/control/chip/process"
@@ -270,7 +272,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	if opened := o.chip.Load(); c.Here != opened.Here || !config.SameNames(c.Hosts, opened.Hosts) {
 		return nil, errEnrolled
 	}
-	var st *controller
+	var st *controller.Controller
 	if len(c.Hosts) >= replica.LeastHosts {
 		if st, err = newController(&c, o.process, slices.Contains(flags, process.FirstFlag), cmp.Or(s.HostMemory, limits.HostMemory()), s.Say); err != nil {
 			return nil, err
@@ -282,7 +284,12 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	o.controller.Store(st)
 	o.chip.Store(&c)
 	if st != nil {
-		st.run(open, slices.Contains(flags, process.FirstFlag))
+		st.Start(open)
+		go c.keepPools(open, st, slices.Contains(flags, process.FirstFlag))
+		go c.standSentry(open, func() bool { // it takes more than one host out to block a kernel
+			layout := c.Layout()
+			return len(st.HeardMembers(layout)) < len(layout.Members())-1
+		})
 		go c.followMoves(open, s.Description.Hosts)
 	}
 	remake := sync.OnceFunc(func() { c.Store.Remake(c.ImageName, c.Image) }) // hosts that share a store lose the image together
@@ -316,7 +323,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 }
 
 // watch returns when ctx is done or the chip has been taken down, or with the reason why this host must stop.
-func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool) (err error) {
+func (s Share) watch(ctx context.Context, c *Chip, st *controller.Controller, founded bool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.keepUnmixed(ctx, s.Say)
@@ -355,10 +362,10 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 		}
 	}()
 	_ = wait.Until(ctx, func() bool { // both ends are good ones
-		if st != nil && st.isReplaced() {
+		if st != nil && st.IsReplaced() {
 			err = errors.Join(c.replacedError(), hostfile.Touch(c.replacedFile()))
 		} else if st != nil {
-			err = st.checkHistory(ctx)
+			err = c.checkHistory(ctx, st)
 		}
 		return err != nil || c.processes().IsDown() || !c.IsDescribed()
 	})

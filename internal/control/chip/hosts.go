@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
@@ -70,7 +72,7 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 	r := c.Membership()
 	hosts, layout := c.AllHosts(), r.Layout()
 	list := make([]HostStatus, r.Hosts())
-	heartbeats := make([]*heartbeat, len(list))
+	heartbeats := make([]*controller.Heartbeat, len(list))
 	_ = parallel.Each(len(list), max(1, len(list)), func(host int) error {
 		s, wanted := &list[host], r.Wish(host).Wanted
 		*s = HostStatus{Host: hosts[host], Member: layout.IsMember(host), State: Removed, Kernels: []int{}}
@@ -110,7 +112,7 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 		return nil
 	})
 	for host, s := range list {
-		if ailment := consensusOn(host, heartbeats); ailment != "" && s.State == HostUp {
+		if ailment := controller.ConsensusOn(host, heartbeats); ailment != "" && s.State == HostUp {
 			list[host].State, list[host].Reason = Ailing, ailment
 		}
 	}
@@ -287,7 +289,7 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 func (c *Chip) hostLister(ctx context.Context) func() []HostStatus {
 	asked := time.Now()
 	return func() (list []HostStatus) {
-		if time.Since(asked) > censusEvery {
+		if time.Since(asked) > controller.CensusEvery {
 			list, asked = c.HostList(ctx), time.Now()
 		}
 		return list

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/codec"
 	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/job/message"
@@ -24,53 +26,54 @@ const (
 )
 
 // keepPools is for all of a controller's life. first says that the chip has just been made.
-func (s *controller) keepPools(ctx context.Context, first bool) {
+func (c *Chip) keepPools(ctx context.Context, st *controller.Controller, first bool) {
 	var told message.Regroup
 	var toldAt time.Time
-	founded, standingIn := s.chip.firstPools(), !first
+	founded, standingIn := c.firstPools(), !first
 	if first {
 		told = founded
 	}
+	memoryOf := func(host int) config.Bytes {
+		last, _ := st.Heard(host)
+		return last.Memory
+	}
+	hasShrunk := func(host int) bool { // a founder may have been replaced by a host with less memory
+		return host < len(c.HostMemory) && memoryOf(host) != 0 && memoryOf(host) < c.HostMemory[host]
+	}
 	for wait.Sleep(ctx, poolsEvery) {
-		r := s.chip.Membership()
+		r := c.Membership()
 		layout := r.Layout()
-		heard := slices.DeleteFunc(layout.Members(), func(host int) bool { return !s.peer(host).isHeard() })
-		if !s.presides(r) || 2*len(heard) <= len(layout.Members()) {
+		heard := st.HeardMembers(layout)
+		if !st.Presides(r) || 2*len(heard) <= len(layout.Members()) {
 			told, standingIn = message.Regroup{}, true
 			continue
 		}
 		var away map[int]int
-		if standingIn || len(heard) < len(layout.Members()) || len(s.advice().Ailing) > 0 {
-			away = s.standIns(ctx, layout, heard)
+		if standingIn || len(heard) < len(layout.Members()) || len(st.Advice().Ailing) > 0 {
+			away = c.standIns(ctx, layout, heard)
 		}
 		standingIn = len(away) > 0
 		pools, known := founded, true
-		if standingIn || layout.Version() > 0 || slices.ContainsFunc(heard, s.hasShrunk) {
-			pools, known = s.chip.poolsOn(layout, away, func(host int) config.Bytes { return s.peer(host).Memory })
+		if standingIn || layout.Version() > 0 || slices.ContainsFunc(heard, hasShrunk) {
+			pools, known = c.poolsOn(layout, away, memoryOf)
 		}
 		if !known || pools.Equal(told) && (told.Equal(founded) || time.Since(toldAt) < poolsAgain) {
 			continue
 		}
 		told = message.Regroup{} // one that seems to have failed may have arrived
-		if s.chip.tellPools(ctx, pools) == nil {
+		if c.tellPools(ctx, pools) == nil {
 			told, toldAt = pools, time.Now()
 		}
 	}
 }
 
-// hasShrunk reports whether a founder has been replaced by a host with less memory.
-func (s *controller) hasShrunk(host int) bool {
-	memory := s.peer(host).Memory
-	return host < len(s.chip.HostMemory) && memory != 0 && memory < s.chip.HostMemory[host]
-}
-
 // standIns returns the host of each kernel that runs elsewhere than its own instance is.
-func (s *controller) standIns(ctx context.Context, layout replica.Layout, hosts []int) map[int]int {
-	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool {
+func (c *Chip) standIns(ctx context.Context, layout replica.Layout, hosts []int) map[int]int {
+	ids := slices.DeleteFunc(c.All(), func(id int) bool {
 		return !slices.Contains(hosts, layout.HostOf(id)) || layout.Keepers() > 0 && !layout.IsKeeper(id)
 	})
 	away := map[int]int{}
-	for _, inst := range s.chip.query(ctx, ids, glance) {
+	for _, inst := range c.query(ctx, ids, controller.Glance) {
 		for _, k := range inst.leads {
 			if host := layout.HostOf(inst.ID); host != layout.HostOf(k.ID) {
 				away[k.ID] = host

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/storage/hostfile"
@@ -56,7 +58,7 @@ func (c *Chip) presentHosts() (hosts []int, _ error) {
 }
 
 // isAllHere reports whether every member is on this machine. One that has given a heartbeat and is not present is behind a tunnel.
-func (c *Chip) isAllHere(heartbeats []*heartbeat) bool {
+func (c *Chip) isAllHere(heartbeats []*controller.Heartbeat) bool {
 	present, err := c.presentHosts()
 	return err == nil && !slices.ContainsFunc(c.Layout().Members(), func(host int) bool {
 		answered := host < len(heartbeats) && heartbeats[host] != nil
@@ -83,7 +85,7 @@ func (c *Chip) afar() []int {
 func (c *Chip) keepAfarNoted(ctx context.Context) {
 	const seldom = time.Minute
 	noted := map[int]time.Time{}
-	for ok := true; ok; ok = wait.Sleep(ctx, heartbeatEvery) {
+	for ok := true; ok; ok = wait.Sleep(ctx, controller.HeartbeatEvery) {
 		for _, host := range c.Layout().Members() {
 			if host != c.Here && time.Since(noted[host]) > seldom && c.noteIfAfar(ctx, host) {
 				noted[host] = time.Now()

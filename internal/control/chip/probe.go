@@ -8,10 +8,68 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/members"
 	"rookery/internal/wait"
 )
+
+const (
+	diskEvery = controller.HeartbeatEvery / 2
+	// The store may be on another disk, which is tried every storeEvery. That may well be a slower one, so it counts only from
+	// diskHangs on: a kernel that wants a file stands still with it.
+	storeEvery, diskHangs = time.Second, 5 * time.Second
+)
+
+// meter is a controller's Meter.
+type meter struct {
+	device                 string
+	reserve                int64
+	disk, store, processor probe
+	room, unqueued, pace   atomic.Int64
+	busy                   atomic.Bool
+}
+
+func (c ownProcesses) Measure(ctx context.Context, watched func() bool) controller.Meter {
+	m := &meter{device: instance.Device(c.Instances()), reserve: instance.Reserve(c.Instances())}
+	m.room.Store(instance.Room(c.Instances()))
+	go m.disk.repeat(ctx, diskEvery, func() error {
+		m.room.Store(instance.Room(c.Instances()))
+		return instance.ProbeDisk(c.Instances())
+	})
+	go m.store.repeat(ctx, storeEvery, c.Store.Probe) // its failures are for keepStocked to find
+	go c.watchLoad(ctx, &m.busy)
+	var pacer members.Pacer
+	m.processor.mayRest = func() bool {
+		return !m.busy.Load() && m.processor.reading() < 2*time.Duration(m.pace.Load()) && !watched()
+	}
+	go m.processor.repeat(ctx, controller.HeartbeatEvery, func() error {
+		took := timeOutsideRunQueue(compute)
+		m.unqueued.Store(int64(took))
+		m.pace.Store(int64(pacer.Add(took)))
+		return nil
+	})
+	return m
+}
+
+func (m *meter) Device() string { return m.device }
+
+func (m *meter) Read() (members.Vitals, error) {
+	v := members.Vitals{
+		Disk: m.disk.reading(), Processor: m.processor.reading(), Unqueued: time.Duration(m.unqueued.Load()),
+		Room: m.room.Load(), Reserve: m.reserve, Cores: runtime.GOMAXPROCS(0), Pace: time.Duration(m.pace.Load()),
+	}
+	if m.busy.Load() {
+		v.Backlog = max(0, v.Processor-v.Unqueued)
+	}
+	if took := m.store.reading(); took >= diskHangs {
+		v.Disk = max(v.Disk, took)
+	}
+	return v, m.disk.lastError()
+}
 
 // A probe times a task again and again. One that is still under way counts for as long as it has taken so far.
 type probe struct {
@@ -76,7 +134,7 @@ var computed atomic.Uint64
 func (c *Chip) watchLoad(ctx context.Context, busy *atomic.Bool) {
 	const fairPart = 4
 	var before map[int]time.Duration // by pid
-	for since := time.Now(); wait.Sleep(ctx, heartbeatEvery); since = time.Now() {
+	for since := time.Now(); wait.Sleep(ctx, controller.HeartbeatEvery); since = time.Now() {
 		var used time.Duration
 		now := map[int]time.Duration{}
 		pids := []int{os.Getpid(), c.FolderServer()}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"rookery/internal/control/controller"
+
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/control/chip/config"
@@ -30,7 +32,7 @@ func TestAChipInAnotherContainerIsLeftAlone(t *testing.T) {
 	refuses("wipe", c.Wipe(1))
 	refuses("resume", c.Resume(1))
 	refuses("exec", c.CheckUsable())
-	if c.processes().IsDown() || c.Process(1).Held() || c.lookAt(t.Context(), 1, glance).State == Down {
+	if c.processes().IsDown() || c.Process(1).Held() || c.lookAt(t.Context(), 1, controller.Glance).State == Down {
 		t.Error("it is marked, or shown as down")
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/wait"
@@ -33,7 +35,7 @@ func TestAHostThatIsToJoinTellsAndHearsOfRevokedKeys(t *testing.T) {
 }
 
 func TestARevokeIsRecordedByAMajority(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*heartbeatEvery)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*controller.HeartbeatEvery)
 	defer cancel()
 	if err := rpcServers(t, 5, 2)[0].RecordRevoked(ctx, [32]byte{1}); err == nil {
 		t.Error("two hosts of five have been enough")

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
@@ -196,7 +198,7 @@ func (c *Chip) RecordRevoked(ctx context.Context, key [32]byte) error {
 		} else if c.lead(func(host int) bool { _, has := answers[host]; return has }) > 0 {
 			return fmt.Errorf("too few hosts could record that, so a backup might bring the key back: %w", errors.Join(slices.Collect(maps.Values(answers))...))
 		}
-		wait.Sleep(ctx, heartbeatEvery)
+		wait.Sleep(ctx, controller.HeartbeatEvery)
 	}
 	return context.Cause(ctx)
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/harness/stamp"
@@ -35,7 +37,7 @@ type rpc struct {
 	// From is the caller, too, of one who keeps feeling.
 	From int
 	// Depth is that of a look.
-	Depth depth `json:",omitzero"`
+	Depth controller.Depth `json:",omitzero"`
 	// Prefix starts the names of the files that are wanted of the disks.
 	Prefix string
 	// Known counts the decrees that one who feels the host's heartbeat knows, or that the host must know already to decide.
@@ -51,7 +53,7 @@ type rpc struct {
 func (e *rpc) check() error {
 	const most = 1 << 16
 	isFalse := func(number int) bool { return number < 0 || number >= most }
-	if isFalse(len(e.IDs)) || slices.ContainsFunc(e.IDs, isFalse) || isFalse(e.From) || e.Known < 0 || e.Depth > verify || e.Verb == giveUp && e.Succession == nil {
+	if isFalse(len(e.IDs)) || slices.ContainsFunc(e.IDs, isFalse) || isFalse(e.From) || e.Known < 0 || e.Depth > controller.Verify || e.Verb == giveUp && e.Succession == nil {
 		return fmt.Errorf("the RPC %.20q is malformed", e.Verb)
 	}
 	return nil
@@ -104,14 +106,14 @@ type outcome struct {
 	Greeting    greeting
 	Instances   []sighting
 	Faults      hostnet.Faults
-	Disk        DiskUsage `json:",omitzero"`
-	Room        diskRoom  `json:",omitzero"`
+	Disk        DiskUsage           `json:",omitzero"`
+	Room        controller.DiskRoom `json:",omitzero"`
 	Lacking     []image.Hash
-	Store       string         `json:",omitempty"` // its Identity
-	Waits       []stamp.Wait   `json:",omitempty"`
-	Trees       []image.Hash   `json:",omitempty"`
-	Answer      members.Answer `json:",omitzero"`
-	Heartbeat   heartbeat      `json:",omitzero"`
+	Store       string               `json:",omitempty"` // its Identity
+	Waits       []stamp.Wait         `json:",omitempty"`
+	Trees       []image.Hash         `json:",omitempty"`
+	Answer      members.Answer       `json:",omitzero"`
+	Heartbeat   controller.Heartbeat `json:",omitzero"`
 	// Decrees are those that a host knew when it had been taken down.
 	Decrees []members.Decree `json:",omitempty"`
 	// Afar are the members that it knew to be behind tunnels.
@@ -200,7 +202,7 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 		o.Unstocked, o.Mixed, o.Disk = c.Files().unstocked(), c.whyMixed(), c.diskUsage()
 		return o, nil
 	case measure:
-		o.Room = diskRoom{instance.Room(c.Instances()), instance.OldDisks(c.Instances())}
+		o.Room = controller.DiskRoom{Free: instance.Room(c.Instances()), OldDisks: instance.OldDisks(c.Instances())}
 		return o, nil
 	case giveUp:
 		return o, c.recordSuccession(*e.Succession)

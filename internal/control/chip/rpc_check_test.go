@@ -7,6 +7,8 @@ import (
 	"net"
 	"testing"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/image"
 )
@@ -15,7 +17,9 @@ import (
 func answerOf(t *testing.T, c *Chip, e rpc, pass *hostnet.Pass) (o struct{ Error string }) {
 	server := new(rpcServer)
 	server.chip.Store(c)
-	server.controller.Store(&controller{chip: c, peers: map[int]*peer{}})
+	st, err := newController(c, "process", false, 0, func(string) {})
+	check(t, err)
+	server.controller.Store(st)
 	near, far := net.Pipe()
 	defer near.Close()
 	go func() {
@@ -30,7 +34,7 @@ func answerOf(t *testing.T, c *Chip, e rpc, pass *hostnet.Pass) (o struct{ Error
 
 func TestAHostRefusesFalseNumbers(t *testing.T) {
 	c, user := rpcServers(t, 3, 3)[0], &hostnet.Pass{Confirm: func() error { return nil }}
-	falsehoods := []rpc{{IDs: make([]int, 1<<20)}, {Depth: verify + 1}, {Known: -1}, {Known: math.MinInt}}
+	falsehoods := []rpc{{IDs: make([]int, 1<<20)}, {Depth: controller.Verify + 1}, {Known: -1}, {Known: math.MinInt}}
 	for _, number := range []int{-1, -2, math.MinInt, 1 << 20, math.MaxInt} {
 		falsehoods = append(falsehoods, rpc{IDs: []int{number}}, rpc{From: number, Hashes: []image.Hash{{1}}})
 	}

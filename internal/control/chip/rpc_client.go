@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
 	"rookery/internal/replication/hostnet"
@@ -165,10 +167,10 @@ func (c rpcClient) proclaim(ctx context.Context, r *members.Membership) {
 
 // survey returns by host the heartbeats of those that answer, and lists those that refuse the connection. It learns their decrees, and
 // asks whom those bring in: the folder of a host that has stopped knows nothing of later members.
-func (c rpcClient) survey(ctx context.Context) (heartbeats []*heartbeat, refusing []int) {
+func (c rpcClient) survey(ctx context.Context) (heartbeats []*controller.Heartbeat, refusing []int) {
 	for known := -1; known != c.Membership().Len(); {
 		r := c.Membership()
-		known, heartbeats, refusing = r.Len(), make([]*heartbeat, r.Hosts()), nil
+		known, heartbeats, refusing = r.Len(), make([]*controller.Heartbeat, r.Hosts()), nil
 		errs := make([]error, len(heartbeats))
 		asking, cancel := context.WithTimeout(ctx, queryTimeout)
 		_ = parallel.Each(len(heartbeats), len(heartbeats), func(host int) error {
@@ -190,12 +192,12 @@ func (c rpcClient) survey(ctx context.Context) (heartbeats []*heartbeat, refusin
 }
 
 // stillHeard lists those of some hosts that go on answering others, or calling them. A firewall refuses a connection just as a host that has stopped does.
-func (c rpcClient) stillHeard(ctx context.Context, before []*heartbeat, hosts []int) []int {
+func (c rpcClient) stillHeard(ctx context.Context, before []*controller.Heartbeat, hosts []int) []int {
 	const heartbeats = 2 // more than can have been on their way
-	if len(hosts) == 0 || !slices.ContainsFunc(before, func(p *heartbeat) bool { return p != nil && len(p.Hears) > 0 }) {
+	if len(hosts) == 0 || !slices.ContainsFunc(before, func(p *controller.Heartbeat) bool { return p != nil && len(p.Hears) > 0 }) {
 		return nil
 	}
-	wait.Sleep(ctx, (heartbeats+1)*heartbeatEvery)
+	wait.Sleep(ctx, (heartbeats+1)*controller.HeartbeatEvery)
 	after, _ := c.survey(ctx)
 	return slices.DeleteFunc(hosts, func(host int) bool {
 		for other, p := range before {

@@ -13,14 +13,16 @@ import (
 	"syscall"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/wait"
 )
 
 // HostProcess answers the RPCs of other hosts.
 type rpcServer struct {
-	chip       atomic.Pointer[Chip]       // is replaced when the chip is founded
-	controller atomic.Pointer[controller] // is set then, on a chip that can change its hosts
+	chip       atomic.Pointer[Chip]                  // is replaced when the chip is founded
+	controller atomic.Pointer[controller.Controller] // is set then, on a chip that can change its hosts
 	// sought is the identity of the chip that the host has found, while it is not yet enrolled in that.
 	sought  atomic.Pointer[string]
 	process string
@@ -116,14 +118,14 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *hostnet.Pas
 		return
 	case e.Verb == feel && s == nil:
 	case e.Verb == feel:
-		answer.Heartbeat = s.fullHeartbeat(e.Known)
+		answer.Heartbeat = s.FullHeartbeat(e.Known)
 	case e.Verb == keepFeeling && s != nil:
-		s.answerHeartbeats(conn, e.From)
+		s.AnswerHeartbeats(conn, e.From)
 		return
 	case e.Verb == decide && e.Known > c.Membership().Len():
 		err = errors.New("it has yet to learn of some decrees")
 	case e.Verb == decide && s != nil:
-		answer.Answer = s.acceptor.Answer(e.Request)
+		answer.Answer = s.Answer(e.Request)
 	default:
 		stop := showLife(conn, s)
 		answer, err = c.carryOut(ctx, e)
@@ -137,12 +139,12 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *hostnet.Pas
 
 // showLife writes a blank now and then until it is stopped, by which the caller tells a long RPC from a host that is frozen.
 // A host whose disk hangs is no better, and writes none.
-func showLife(w io.Writer, s *controller) (stop func()) {
+func showLife(w io.Writer, s *controller.Controller) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var showing sync.WaitGroup
 	showing.Go(func() {
 		for wait.Sleep(ctx, time.Second) {
-			if s == nil || s.peer(s.chip.Here).Vitals.Disk < cutLimit/2 {
+			if s == nil || s.Vitals().Disk < cutLimit/2 {
 				_, _ = io.WriteString(w, " ") // the answer will fail too
 			}
 		}

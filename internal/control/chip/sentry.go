@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/replication/instance"
@@ -34,7 +36,7 @@ func (c *Chip) standSentry(ctx context.Context, suspects func() bool) {
 	for pause := time.Second; wait.Sleep(ctx, pause); {
 		began, before := time.Now(), seen
 		if seen = nil; suspects() {
-			seen = c.statusOfKernels(ctx, glance).Holdup(nil).Kernels
+			seen = c.statusOfKernels(ctx, controller.Glance).Holdup(nil).Kernels
 		}
 		pause = max(time.Second, 4*time.Since(began))
 		lasting := common(before, seen)
@@ -72,9 +74,4 @@ func (c *Chip) missesBackups() bool {
 		pid := c.Process(id).PID()
 		return pid == 0 || process.IsPaused(pid)
 	})
-}
-
-// missesHosts reports whether more than one is out, which it takes to block a kernel.
-func (s *controller) missesHosts() bool {
-	return len(slices.DeleteFunc(s.chip.Layout().Members(), func(host int) bool { return s.peer(host).isHeard() })) > 1
 }

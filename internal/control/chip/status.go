@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/process"
 	"rookery/internal/machine"
 	"rookery/internal/parallel"
@@ -111,24 +113,15 @@ type InstanceStatus struct {
 
 // Status asks every instance at once. It answers during any fault.
 func (c *Chip) Status(ctx context.Context) Status {
-	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, glance) })
+	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, controller.Glance) })
 }
 
 // Inspect is Status for one who may then take a disk away: each instance first reads its files back. That is too dear for polling.
 func (c *Chip) Inspect(ctx context.Context) Status {
-	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, readBack) })
+	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, controller.ReadBack) })
 }
 
-// A depth is how hard an instance looks at its disk before it gives its status.
-type depth uint8
-
-const (
-	glance   depth = iota // instance.Query
-	readBack              // instance.Inspect
-	verify                // instance.Verify
-)
-
-func (c *Chip) status(ctx context.Context, d depth) Status {
+func (c *Chip) status(ctx context.Context, d controller.Depth) Status {
 	hosts := make(chan []HostStatus, 1)
 	go func() { hosts <- c.feelHosts(ctx) }()
 	s := c.statusOfKernels(ctx, d)
@@ -141,7 +134,7 @@ func (c *Chip) status(ctx context.Context, d depth) Status {
 }
 
 // statusOfKernels asks only the instances. So a supervisor may call it, which would lose its own lock by looking at that.
-func (c *Chip) statusOfKernels(ctx context.Context, d depth) Status {
+func (c *Chip) statusOfKernels(ctx context.Context, d controller.Depth) Status {
 	all, own := c.query(ctx, c.All(), d), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
@@ -198,7 +191,7 @@ func (s Status) Ready() bool {
 }
 
 // query asks some instances, which are given in order.
-func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
+func (c *Chip) query(ctx context.Context, ids []int, d controller.Depth) []InstanceStatus {
 	list, version := make([]InstanceStatus, len(ids)), c.Layout().Version()
 	_ = c.byHost(ids, func(host int, share []int) error {
 		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
@@ -235,7 +228,7 @@ func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
 	return list
 }
 
-func (c *Chip) lookHere(ctx context.Context, ids []int, d depth) []sighting {
+func (c *Chip) lookHere(ctx context.Context, ids []int, d controller.Depth) []sighting {
 	list := make([]sighting, len(ids))
 	_ = parallel.Each(len(ids), 256, func(i int) error {
 		list[i] = c.lookAt(ctx, ids[i], d)
@@ -244,7 +237,7 @@ func (c *Chip) lookHere(ctx context.Context, ids []int, d depth) []sighting {
 	return list
 }
 
-func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
+func (c *Chip) lookAt(ctx context.Context, id int, d controller.Depth) (s sighting) {
 	s.InstanceStatus = InstanceStatus{ID: id, PID: c.Process(id).PID(), Dir: c.Instances().Dir(id)}
 	switch {
 	case s.PID == 0 && !c.Process(id).IsElsewhere():
@@ -256,9 +249,9 @@ func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
 		defer cancel()
 		ask := instance.Query
 		switch d {
-		case readBack:
+		case controller.ReadBack:
 			ask = instance.Inspect
-		case verify:
+		case controller.Verify:
 			ask = instance.Verify
 		}
 		told, err := ask(ctx, c.Instances(), id)

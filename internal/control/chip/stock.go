@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
 	"rookery/internal/storage/hostfile"
@@ -55,12 +57,11 @@ func (f Files) stock(ctx context.Context) (apart bool, failures error) {
 }
 
 // restock is stock for a host that is stocked. It makes no call to those whose heartbeats show the same trees.
-func (s *controller) restock(ctx context.Context) (apart bool, failures error) {
-	c := s.chip
+func (c *Chip) restock(ctx context.Context, st *controller.Controller) (apart bool, failures error) {
 	sum, identity := c.SumOfNotes(), c.Store.Identity()
 	var unlike []int
 	for _, host := range c.Others(c.Here) {
-		if p := s.peer(host); sum != (image.Hash{}) && p.isHeard() && p.Trees == sum {
+		if p, recent := st.Heard(host); sum != (image.Hash{}) && recent && p.Trees == sum {
 			apart = apart || store.AreApart(p.Store, identity)
 		} else {
 			unlike = append(unlike, host)
@@ -285,8 +286,8 @@ func (c *Chip) finishSpares() {
 }
 
 // keepStocked begins when the host has the image, and a supervisor. After each round it tells the controller, if there is one, whether the host is stocked,
-// and what has failed. It is not stocked before it is marked (history.go).
-func (c *Chip) keepStocked(ctx context.Context, st *controller) {
+// and what has failed. It is not stocked before it is marked (controller/history.go).
+func (c *Chip) keepStocked(ctx context.Context, st *controller.Controller) {
 	const (
 		lookEvery = 100 * time.Millisecond
 		// A round is this long after the last, if that has left the host stocked, and if not.
@@ -310,10 +311,10 @@ func (c *Chip) keepStocked(ctx context.Context, st *controller) {
 		rest := max(routine, min(restShare*time.Since(began), time.Minute))
 		stock := c.Files().stock
 		if st != nil && stocked == version {
-			stock = st.restock
+			stock = func(ctx context.Context) (bool, error) { return c.restock(ctx, st) }
 		}
 		apart, missed := stock(ctx)
-		if err = errors.Join(err, missed, st.checkMarked()); err == nil && !apart {
+		if err = errors.Join(err, missed, st.CheckMarked()); err == nil && !apart {
 			err = v.keepSpares()
 		} else if err == nil {
 			_ = v.keepSpares() // the next round tries again
@@ -331,7 +332,7 @@ func (c *Chip) keepStocked(ctx context.Context, st *controller) {
 		} else {
 			write(strings.ReplaceAll(err.Error(), "\n", "; "))
 		}
-		st.noteStock(stocked == version, err)
+		c.noteStock(st, stocked == version, err)
 		hadImage := c.Store.Has(c.Image)
 		for ended := time.Now(); time.Since(ended) < rest && c.Layout().Version() == version && c.Store.Has(c.Image) == hadImage && wait.Sleep(ctx, lookEvery); {
 		}
@@ -348,14 +349,11 @@ func replaceFile(path, text string) error {
 }
 
 // noteStock is told of each round of keepStocked. There is no controller on fewer than three hosts.
-func (s *controller) noteStock(stocked bool, err error) {
-	if s == nil {
-		return
-	}
-	sum, identity := s.chip.SumOfNotes(), s.chip.Store.Identity()
-	s.update(func() { s.own.Trees, s.own.Store = sum, identity })
+func (c *Chip) noteStock(st *controller.Controller, stocked bool, err error) {
 	if !errors.Is(err, store.ErrCannotKeep) {
 		err = nil
 	}
-	s.update(func() { s.own.Stocked, s.cannotKeep = stocked, err })
+	if st != nil {
+		st.NoteStock(stocked, c.SumOfNotes(), c.Store.Identity(), err)
+	}
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
@@ -123,10 +125,14 @@ func (c *Chip) recordSuccession(s Succession) error {
 }
 
 // heedSuccessions greets the members that are not heard, now and then until ctx is done, in case they have given this chip up.
-func (c *Chip) heedSuccessions(ctx context.Context, st *controller) {
+func (c *Chip) heedSuccessions(ctx context.Context, st *controller.Controller) {
 	const greetEvery = 2 * time.Second
 	for wait.Sleep(ctx, greetEvery) {
-		unheard := slices.DeleteFunc(c.Others(c.Here), func(host int) bool { return st != nil && st.peer(host).isHeard() })
+		unheard := c.Others(c.Here)
+		if st != nil {
+			heard := st.HeardMembers(c.Layout())
+			unheard = slices.DeleteFunc(unheard, func(host int) bool { return slices.Contains(heard, host) })
+		}
 		asking, cancel := context.WithTimeout(ctx, greetingTimeout)
 		_ = parallel.Each(len(unheard), max(1, len(unheard)), func(i int) error {
 			o, _ := c.peers().askRPCServer(asking, unheard[i], rpc{Verb: greet})

@@ -3,13 +3,10 @@ package chip
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"net"
 	"os"
 	"runtime"
 	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -101,23 +98,6 @@ func TestNoStartIsMadeOnTalliesThatCannotBeRead(t *testing.T) {
 			t.Errorf("a host starts though it cannot read %s", name)
 		}
 	}
-}
-
-// An instance may have failed to read the membership, and is then heard by nobody.
-func TestInstancesAreToldAgainThoughNothingChanges(t *testing.T) {
-	c := rpcServers(t, 3, 0)[0]
-	check(t, os.MkdirAll(c.Path("sockets"), 0o700))
-	dir, err := os.Open(c.Path("sockets"))
-	check(t, err)
-	defer dir.Close()
-	instance0, err := net.ListenUnix("unix", &net.UnixAddr{Name: fmt.Sprintf("/proc/self/fd/%d/0", dir.Fd())}) // a path may be too long
-	check(t, err)
-	defer instance0.Close()
-	go (&controller{chip: c}).announce(t.Context())
-	check(t, instance0.SetDeadline(time.Now().Add(time.Minute)))
-	call, err := instance0.Accept()
-	check(t, err)
-	call.Close()
 }
 
 func TestAHostThatCannotReadItsTalliesDoesNotVouchForItsFolder(t *testing.T) {

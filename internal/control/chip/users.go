@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
@@ -168,7 +170,7 @@ func (k *heldKey) heedOthers(c *Chip, user hostnet.User) {
 		} else if c.lead(func(host int) bool { return heard[host].IsRead && !heard[host].IsWhole }) > 0 {
 			doubt()
 		}
-		if !wait.Sleep(k.good, heartbeatEvery) {
+		if !wait.Sleep(k.good, controller.HeartbeatEvery) {
 			return
 		}
 	}

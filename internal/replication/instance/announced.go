@@ -20,7 +20,7 @@ type filter struct {
 }
 
 func (f *filter) passes(from, to int) bool {
-	return f.cutOff == nil || !f.isMuted[from] && !f.cutOff[from] && !f.cutOff[to] && !slices.Contains(f.broken, hostnet.Link{from, to})
+	return f.cutOff == nil || !f.isMuted[from] && !f.cutOff[from] && !f.cutOff[to] && !slices.Contains(f.broken, hostnet.Link{From: from, To: to})
 }
 
 func (n *network) loadFaults() {

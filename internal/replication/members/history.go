@@ -10,7 +10,7 @@ import (
 
 // A chip that is put back whole to a backup decides the same places again. A host of the history that was given up then has decrees which
 // no member has voted for, and which were safe only for other disks. So when all members have started again, which is how a restore looks to
-// them, they decree a Mark (chip/history.go). No earlier list can extend theirs after that. spec/histories is the model.
+// them, they decree a Mark (controller/history.go). No earlier list can extend theirs after that. spec/histories is the model.
 //
 // Invariant: a membership grows only by a list that begins with all of its own decrees.
 

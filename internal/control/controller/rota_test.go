@@ -1,4 +1,4 @@
-package chip
+package controller
 
 import (
 	"testing"
@@ -8,18 +8,18 @@ import (
 )
 
 // calmController is one of a chip on which all is well, and every host has just answered.
-func calmController(here, hosts int) (*controller, *members.Membership) {
-	well := heartbeat{Stocked: true, Marked: true}
-	s := &controller{chip: new(Chip), own: well, peers: map[int]*peer{}}
-	s.chip.Here = here
+func calmController(here, hosts int) (*Controller, *members.Membership) {
+	well := Heartbeat{Stocked: true, Marked: true}
+	s := &Controller{own: well, peers: map[int]*peer{}}
+	s.here = here
 	for host := range hosts {
-		s.peers[host] = &peer{heartbeat: well, resting: host != here, turn: make(chan struct{}, 1)}
+		s.peers[host] = &peer{Heartbeat: well, resting: host != here, turn: make(chan struct{}, 1)}
 	}
 	return s, members.Found(replica.Layout{Kernels: 8 * hosts, Hosts: hosts})
 }
 
 // answerAll has those who were asked answer, but for one, and lists them.
-func answerAll(s *controller, silent int) (asked []int) {
+func answerAll(s *Controller, silent int) (asked []int) {
 	for host, p := range s.peers {
 		if len(p.turn) > 0 && host != silent {
 			<-p.turn

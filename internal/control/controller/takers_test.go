@@ -1,7 +1,8 @@
-package chip
+package controller
 
 import (
 	"testing"
+	"time"
 
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
@@ -24,17 +25,16 @@ func withNoRoomOn(l replica.Layout, host int, size int64) replica.Census {
 }
 
 // afterALoss returns a controller of six kernels on some hosts, and their membership once the last is removed.
-func afterALoss(t *testing.T, hosts int) (*controller, *members.Membership) {
-	c := rpcServers(t, hosts, hosts, func(c *Chip) { c.Cores[0].Count = 6 })[0]
-	s := &controller{chip: c, peers: map[int]*peer{}}
+func afterALoss(hosts int) (*Controller, *members.Membership) {
+	s := &Controller{net: roomyPeers{answering: hosts}, patience: time.Minute, peers: map[int]*peer{}}
 	for host := range hosts {
 		s.peers[host] = new(peer)
 	}
-	return s, c.Membership().With([]members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: hosts - 1}}})
+	return s, members.Found(replica.Layout{Kernels: 6, Hosts: hosts}).With([]members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: hosts - 1}}})
 }
 
 func TestALossThatLeavesHalfOfTheSeatsIsPutOffOnlyIfNoCopyFits(t *testing.T) {
-	s, r := afterALoss(t, 6)
+	s, r := afterALoss(6)
 	l := r.Layout()
 	full, lose := l.HostOf(5), replica.Change{Kind: replica.Lose, Host: 4}
 	for size, fits := range seatFits {
@@ -49,7 +49,7 @@ func TestALossThatLeavesHalfOfTheSeatsIsPutOffOnlyIfNoCopyFits(t *testing.T) {
 
 func TestANewHostTakesAllStrandedInstancesThatFit(t *testing.T) {
 	const full, newcomer = 2, 3
-	s, r := afterALoss(t, 4)
+	s, r := afterALoss(4)
 	l := r.Layout()
 	for size, fits := range seatFits {
 		census := withNoRoomOn(l, full, size)

@@ -1,4 +1,4 @@
-package chip
+package controller
 
 import (
 	"context"
@@ -15,46 +15,46 @@ import (
 const (
 	feltEachBeat = 4
 	// watchLasts is how long a host feels all others after its last reason to.
-	watchLasts = 6 * heartbeatEvery
+	watchLasts = 6 * HeartbeatEvery
 )
 
-func (s *controller) watches() (so bool) {
+func (s *Controller) watches() (so bool) {
 	s.update(func() { so = time.Now().Before(s.watchUntil) })
 	return so
 }
 
 // watchAll has every host felt at each beat, for a while. The caller has s.mu, as for findsAmiss and beat.
-func (s *controller) watchAll() { s.watchUntil = time.Now().Add(watchLasts) }
+func (s *Controller) watchAll() { s.watchUntil = time.Now().Add(watchLasts) }
 
 // findsAmiss goes by what this host knows itself. If another's unease counted, two would keep each other uneasy for ever.
-func (s *controller) findsAmiss(r *members.Membership) bool {
+func (s *Controller) findsAmiss(r *members.Membership) bool {
 	for host, p := range s.peers {
-		if host != s.chip.Here && r.Concerns(host) && (p.missed > 0 || p.Known != r.Len() || !r.Layout().IsMember(host) || !p.isWell()) {
+		if host != s.here && r.Concerns(host) && (p.missed > 0 || p.Known != r.Len() || !r.Layout().IsMember(host) || !p.isWell()) {
 			return true
 		}
 	}
 	return !s.own.isWell() || time.Now().Before(s.alertUntil)
 }
 
-func (h *heartbeat) isWell() bool {
+func (h *Heartbeat) isWell() bool {
 	return h.Stocked && h.Marked && h.Ailment == "" && len(h.Complaints) == 0
 }
 
 // beat counts one, and has the hosts felt whose turn it is.
-func (s *controller) beat(r *members.Membership, number int) {
+func (s *Controller) beat(r *members.Membership, number int) {
 	if s.own.Uneasy = s.findsAmiss(r); s.own.Uneasy {
 		s.watchAll()
 	}
 	watches := time.Now().Before(s.watchUntil)
 	for host, p := range s.peers {
-		if p.resting && (watches || hasTurn(s.chip.Here, host, len(s.peers), number)) {
+		if p.resting && (watches || hasTurn(s.here, host, len(s.peers), number)) {
 			p.resting = false
 			select {
 			case p.turn <- struct{}{}:
 			default:
 			}
 		}
-		if host != s.chip.Here && !p.resting {
+		if host != s.here && !p.resting {
 			p.missed++
 		}
 		p.steady++
@@ -74,7 +74,7 @@ func hasTurn(here, other, hosts, beat int) bool {
 }
 
 // awaitTurn returns when a host that has answered is to be felt again, and reports false if ctx is done first.
-func (s *controller) awaitTurn(ctx context.Context, p *peer, soon bool) bool {
+func (s *Controller) awaitTurn(ctx context.Context, p *peer, soon bool) bool {
 	var early <-chan time.Time
 	if soon {
 		early = time.After(secondLook)

@@ -1,4 +1,4 @@
-package chip
+package controller
 
 import (
 	"context"
@@ -6,18 +6,17 @@ import (
 	"slices"
 	"time"
 
-	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/wait"
 )
 
 const (
-	// A controller that waits for the chip to be fit for a change looks at it every censusEvery, and at a plan every planEvery.
-	censusEvery = time.Second
+	// A controller that waits for the chip to be fit for a change looks at it every CensusEvery, and at a plan every planEvery.
+	CensusEvery = time.Second
 	planEvery   = 50 * time.Millisecond
 	// markEvery is for one that waits for a mark. It leaves time to hear of a member that needs none.
-	markEvery = heartbeatEvery / 2
+	markEvery = HeartbeatEvery / 2
 	// A plan is soon given up, since the vacant seats leave no room for a fault. Each that is doubles how long the next
 	// may take, and how long it waits: the chip may just be slow.
 	shortestPlan, longestPlan = 2 * time.Second, 32 * time.Second
@@ -26,8 +25,8 @@ const (
 )
 
 // makeChanges proposes what is due, whenever it is this controller's turn.
-func (s *controller) makeChanges(ctx context.Context) {
-	proposer := members.Proposer{Ask: s.chip.peers().askAcceptor}
+func (s *Controller) makeChanges(ctx context.Context) {
+	proposer := members.Proposer{Ask: s.net.Ask}
 	var seen *members.Membership
 	var seenAt, votedAt, planAt time.Time
 	planLasts := shortestPlan
@@ -44,11 +43,11 @@ func (s *controller) makeChanges(ctx context.Context) {
 		}
 		var change replica.Change
 		var mark string
-		if pause = censusEvery; s.checkMarked() != nil {
+		if pause = CensusEvery; s.CheckMarked() != nil {
 			pause = markEvery
 		}
 		switch {
-		case s.chip.processes().IsDown() || !s.presides(r):
+		case s.processes.IsDown() || !s.Presides(r):
 			s.noteShortages(nil)
 		case s.needsMark(r):
 			mark = s.process
@@ -63,13 +62,13 @@ func (s *controller) makeChanges(ctx context.Context) {
 		}
 		next, err := proposer.Propose(ctx, r, members.Decree{Change: change, Mark: mark})
 		if err != nil {
-			pause = censusEvery
+			pause = CensusEvery
 			if mark != "" {
 				pause = markEvery
 			}
 			continue
 		}
-		s.chip.peers().proclaim(ctx, next)
+		s.net.Proclaim(ctx, next)
 		pause, votedAt = planEvery, time.Now()
 		switch change.Kind {
 		case replica.Cancel:
@@ -81,19 +80,19 @@ func (s *controller) makeChanges(ctx context.Context) {
 	}
 }
 
-// presides reports whether this is the first member that is well or, if none is, the first that is heard. One that stays
+// Presides reports whether this is the first member that is well or, if none is, the first that is heard. One that stays
 // behind with the decrees is passed over: it may be unable to save them, and would never do what they ask.
-func (s *controller) presides(r *members.Membership) bool {
+func (s *Controller) Presides(r *members.Membership) bool {
 	heard := slices.DeleteFunc(r.Layout().Members(), func(host int) bool {
 		p := s.peer(host)
-		return !p.isHeard() || host != s.chip.Here && p.behind > steadyBeats
+		return !p.isHeard() || host != s.here && p.behind > steadyBeats
 	})
 	first := max(0, slices.IndexFunc(heard, func(host int) bool { return s.ailmentOf(host) == "" }))
-	return len(heard) > 0 && heard[first] == s.chip.Here
+	return len(heard) > 0 && heard[first] == s.here
 }
 
 // due returns the most urgent change that is called for and safe, or none.
-func (s *controller) due(ctx context.Context, r *members.Membership, mayPlan bool) replica.Change {
+func (s *Controller) due(ctx context.Context, r *members.Membership, mayPlan bool) replica.Change {
 	layout := r.Layout()
 	changes := departures(replica.Lose, slices.DeleteFunc(layout.Members(), func(host int) bool { return !s.Misses(host) }))
 	if !slices.ContainsFunc(layout.Members(), func(host int) bool { return !s.peer(host).isHeard() }) {
@@ -105,20 +104,20 @@ func (s *controller) due(ctx context.Context, r *members.Membership, mayPlan boo
 		return replica.Change{}
 	}
 	// A shortage may last for days, so no disk is read back for it.
-	if len(s.shortages) > 0 && len(s.thatFit(ctx, r, s.census(ctx, layout, layout.Members(), glance), changes)) == 0 {
+	if len(s.shortages) > 0 && len(s.thatFit(ctx, r, s.census(ctx, layout, layout.Members(), Glance), changes)) == 0 {
 		return replica.Change{}
 	}
-	census := s.census(ctx, layout, layout.Members(), readBack)
+	census := s.census(ctx, layout, layout.Members(), ReadBack)
 	changes = s.thatFit(ctx, r, census, changes)
 	i := slices.IndexFunc(changes, func(c replica.Change) bool { return census.Permits(layout, c) })
-	if i < 0 || changes[i].Kind == replica.PlanRemove && s.chip.stockAll(ctx, changes[i].Host) != nil {
+	if i < 0 || changes[i].Kind == replica.PlanRemove && s.net.StockAll(ctx, changes[i].Host) != nil {
 		return replica.Change{}
 	}
 	return changes[i]
 }
 
 // plans lists those that may be called for while every member is heard, the most urgent first.
-func (s *controller) plans(r *members.Membership) (plans []replica.Change) {
+func (s *Controller) plans(r *members.Membership) (plans []replica.Change) {
 	var unwanted []int
 	layout := r.Layout()
 	for host := range r.Hosts() {
@@ -145,7 +144,7 @@ func (s *controller) plans(r *members.Membership) (plans []replica.Change) {
 const reweighAfter = time.Minute
 
 // weigh returns new weights for the members and any newcomer, if they need them.
-func (s *controller) weigh(layout replica.Layout, newcomer ...int) replica.Weights {
+func (s *Controller) weigh(layout replica.Layout, newcomer ...int) replica.Weights {
 	vitals := map[int]members.Vitals{}
 	for _, host := range append(layout.Members(), newcomer...) {
 		vitals[host] = s.peer(host).Vitals
@@ -168,7 +167,7 @@ func departures(kind replica.ChangeKind, hosts []int) (changes []replica.Change)
 }
 
 // endOfPlan returns Finish or Cancel, or no change if it is too soon for either.
-func (s *controller) endOfPlan(ctx context.Context, r *members.Membership, overdue bool) replica.Change {
+func (s *Controller) endOfPlan(ctx context.Context, r *members.Membership, overdue bool) replica.Change {
 	layout, finish := r.Layout(), replica.Change{Kind: replica.Finish}
 	planned := layout.Apply(finish)
 	next := planned.Members()
@@ -176,32 +175,26 @@ func (s *controller) endOfPlan(ctx context.Context, r *members.Membership, overd
 	if overdue || slices.ContainsFunc(needed, func(host int) bool { return !s.peer(host).isHeard() }) {
 		return replica.Change{Kind: replica.Cancel}
 	}
-	if census := s.census(ctx, layout, next, readBack); census.Permits(layout, finish) {
+	if census := s.census(ctx, layout, next, ReadBack); census.Permits(layout, finish) {
 		return census.Finish(layout, func(host int) replica.MemoName { return s.heartbeatOf(host).Memo })
 	}
 	return replica.Change{}
 }
 
-func (s *controller) heartbeatOf(host int) heartbeat {
-	if host == s.chip.Here {
-		return s.heartbeat(s.chip.Membership().Len())
+func (s *Controller) heartbeatOf(host int) Heartbeat {
+	if host == s.here {
+		return s.heartbeat(s.disk.Membership().Len())
 	}
-	return s.peer(host).heartbeat
+	return s.peer(host).Heartbeat
 }
 
 // census asks the instances of those of some hosts that are heard.
-func (s *controller) census(ctx context.Context, layout replica.Layout, hosts []int, how depth) replica.Census {
-	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool {
-		return !slices.Contains(hosts, layout.HostOf(id)) || !s.peer(layout.HostOf(id)).isHeard()
-	})
-	census := replica.Census{}
-	for _, inst := range s.chip.query(ctx, ids, how) {
-		if inst.onlyUnstocked { // a change of seats takes no copy of a folder away, but for the one that waits for stockAll
-			inst.State = instance.Up
-		}
-		if inst.State == instance.Up || inst.State == instance.CatchingUp || inst.State == instance.Refused {
-			census[inst.ID] = replica.Status{State: inst.State, Seating: inst.seating}
+func (s *Controller) census(ctx context.Context, layout replica.Layout, hosts []int, how Depth) replica.Census {
+	var ids []int
+	for id := range layout.Instances() {
+		if host := layout.HostOf(id); layout.Exists(id) && slices.Contains(hosts, host) && s.peer(host).isHeard() {
+			ids = append(ids, id)
 		}
 	}
-	return census
+	return s.net.Census(ctx, ids, how)
 }
