@@ -20,7 +20,7 @@ Eight cores for a loop gave 19.1 and 19.5 s, and all 32 gave 19.6 and 18.5, at a
 
 ## Overload
 Two rules starved the builds. A humble thread gets a hundredth of a core on which eight loops want to run, and restraint took three turns of four away.
-Now a kernel with a turn computes for a quarter of the time at its loop's priority ([ration.go](../internal/replication/replica/ration.go)). What it gets as a humble thread counts, so with cores to spare little changes.
+Now a kernel with a turn computes for a quarter of the time at its loop's priority ([ration.go](../internal/replication/cores/ration.go)). What it gets as a humble thread counts, so with cores to spare little changes.
 
 | builds, G/s; one run of 4 to 6 s each | as it was | the ration | and half of the turns | and all turns |
 |---|--:|--:|--:|--:|

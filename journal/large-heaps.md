@@ -90,7 +90,7 @@ Half an hour into LLVM, six hosts held 90 GB for 60 compilers. A chain was repla
 So every kernel that had ever run one kept it, three times. Now a machine says how large it is, and one that has halved starts a new chain at once. Its free pages go back to the host within a second, unless it computes on.
 
 ## `-j256`
-Equal turns let every compiler grow, and hold its memory for eight times as long. Now those above 64 MiB queue, oldest first ([turns.go](../internal/replication/instance/turns.go)).
+Equal turns let every compiler grow, and hold its memory for eight times as long. Now those above 64 MiB queue, oldest first ([turns.go](../internal/replication/cores/turns.go)).
 It is only an order: a core that is free goes to the next, and each gets a turn every 2 s. Threads that share memory across kernels never queue, since one may hold a lock. Nor does a process that has
 run for minutes, or it could keep its place for ever.
 

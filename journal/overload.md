@@ -50,7 +50,7 @@ At 4 million, which the chip carries, `hold` made the whole offer at the same co
 
 **Holding back levels down.** Four calls in five end up within a few seconds of each other, and the compiler beside them got more done in two runs of three. But the median call is 4 to 8 s late where it was 60 ms,
 the worst gains only a tenth, and on quiet cores throughput falls by 7 to 28%. We had guessed that the stragglers would get what the others gave up. But the busiest thread must make about a thousand round trips
-a second, one after another, and by our estimate even half of that needs trips of 2 ms. The threads that are held still fill the host, where [even a hurried kernel keeps some slack](../internal/replication/replica/slack.go).
+a second, one after another, and by our estimate even half of that needs trips of 2 ms. The threads that are held still fill the host, where [even a hurried kernel keeps some slack](../internal/replication/cores/slack.go).
 
 **And it is wrong on a chip that keeps up.** On an idle chip we ran a program with four threads that wait 25 ms in each period of 10 ms, and a fifth that only ticks. With `hold` its ticks were up to 3 s late after 6 s, against 28 ms.
 A watchdog would be, too. The gates cure that (9 and 3 ms), but then most of the evening out goes, the worst gain nothing, and throughput still falls by 5 to 25%. A kernel can hardly tell overload from slack, which makes its timers up to 13 ms late by design.

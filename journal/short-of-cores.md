@@ -20,7 +20,7 @@ The day's threads then fall behind and are hurried, which makes more windows, an
 So binding had made it worse, as we had feared. But on a calm host of 32 cores [fewer turns leave cores idle](hurrying.md).
 
 ## What was built
-**Fewer turns while kernels are behind** ([restraint.go](../internal/replication/instance/restraint.go)). A kernel knows when a thread asks to sleep until a time that is long past, and says so when it claims a turn.
+**Fewer turns while kernels are behind** ([restraint.go](../internal/replication/cores/restraint.go)). A kernel knows when a thread asks to sleep until a time that is long past, and says so when it claims a turn.
 
 | 30% stolen | p99, ms | builds, G/s | claimants that were behind |
 |---|--:|--:|--:|

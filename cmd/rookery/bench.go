@@ -42,7 +42,10 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 	chipFlags, flags := addChipFlags(cmd), cmd.Flags()
 	kernels := flags.Lookup("kernels")
 	kernels.Usage, kernels.DefValue = kernels.Usage+" (default: the workload's)", "0"
+	flags.Lookup("without").Hidden = false
 	var o bench.Options
+	// This gains no speed, and is off because it is a long list. Turn it on to see which are idle in a workload. See journal/switches.md.
+	flags.BoolVar(&o.Uses, "uses", false, "also report how often each short cut and rule was used")
 	flags.Uint64Var(&o.Seed, "seed", 1, "what the workload's data and choices follow from")
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
 	// This saves the runs that it leaves out, which was not timed. It is off because the workload's figures include them. Turn it on
@@ -163,6 +166,9 @@ func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
 	}
 	if f.cmd.Flags().Changed("least-moves") {
 		flags = append(flags, "--least-moves", strconv.Itoa(f.leastMoves))
+	}
+	if f.without != 0 {
+		flags = append(flags, "--without", f.without.String())
 	}
 	if f.hostMemory != 0 {
 		flags = append(flags, "--host-memory", f.hostMemory.String())

@@ -19,6 +19,7 @@ import (
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/store"
+	"rookery/internal/tuning"
 )
 
 const defaultKernels = 8
@@ -31,6 +32,7 @@ type chipFlags struct {
 	image      string
 	durability string
 	leastMoves int
+	without    tuning.Set
 	hostMemory config.Bytes
 }
 
@@ -46,6 +48,9 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host, check and bench), or crash (of all processes, and a bad disk too; the default for run and demo)")
 	// Off by default: chip.Description.LeastMoves says why, and when to turn it on.
 	flags.IntVar(&f.leastMoves, "least-moves", 0, "make the balancer move at least `N` running threads a second")
+	// Off by default, as config.Description.Without says. It is for bench, which shows it, and for the chips that that is given.
+	flags.Var(switches{&f.without}, "without", "switch off the short cuts and rules with these `NAMES`, to measure their worth: "+strings.ReplaceAll(tuning.All.String(), ",", ", "))
+	must(flags.MarkHidden("without"))
 	flags.Var(size{&f.hostMemory}, "host-memory", "the `SIZE` of memory for the whole chip on this host, such as 16GiB (default: all that the host has, or its control group)")
 	must(cmd.RegisterFlagCompletionFunc("chip", cobra.FixedCompletions(chips.Names(), cobra.ShellCompDirectiveDefault)))
 	must(cmd.RegisterFlagCompletionFunc("image", completeImages))
@@ -56,7 +61,7 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 
 // exclude refuses a description of a chip beside the flag that names a running one, where it would be ignored.
 func (f *chipFlags) exclude(flag string) {
-	for _, name := range []string{"kernels", "chip", "durability", "least-moves", "host-memory"} {
+	for _, name := range []string{"kernels", "chip", "durability", "least-moves", "without", "host-memory"} {
 		f.cmd.MarkFlagsMutuallyExclusive(flag, name)
 	}
 }
@@ -92,6 +97,7 @@ func (f *chipFlags) description() (d config.Description, err error) {
 	if f.cmd.Flags().Changed("least-moves") {
 		d.LeastMoves = f.leastMoves
 	}
+	d.Without = f.without
 	return d, err
 }
 
@@ -100,6 +106,7 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 	d, err := f.description()
 	asked := d
 	asked.Durability, asked.LeastMoves, asked.Failures = c.Durability, c.LeastMoves, c.Failures // which a file may leave open
+	asked.Without = c.Without
 	switch {
 	case err != nil:
 		return err
@@ -117,6 +124,8 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 		return fmt.Errorf("the chip in %s has durability %q", c.State, c.Durability)
 	case (d.LeastMoves != 0 || f.cmd.Flags().Changed("least-moves")) && d.LeastMoves != c.LeastMoves:
 		return fmt.Errorf("the chip in %s has least_moves = %d", c.State, c.LeastMoves)
+	case f.cmd.Flags().Changed("without") && d.Without != c.Without:
+		return fmt.Errorf("the chip in %s was made with --without %q", c.State, c.Without)
 	case f.hostMemory != 0 && !slices.Contains(c.HostMemory, f.hostMemory):
 		return fmt.Errorf("the chip in %s was made with a --host-memory of %v", c.State, c.HostMemory[0])
 	case f.image != "":
@@ -140,6 +149,18 @@ func checkOutputsDiffer(cmd *cobra.Command) error {
 		writers[path] = flag
 	}
 	return nil
+}
+
+// switches is a flag that adds to a set each time that it is given.
+type switches struct{ set *tuning.Set }
+
+func (switches) Type() string   { return "switches" }
+func (switches) String() string { return "" }
+
+func (f switches) Set(text string) error {
+	more, err := tuning.Parse(text)
+	*f.set |= more
+	return err
 }
 
 // mounts is a flag that adds a folder each time that it is given.

@@ -175,6 +175,7 @@ func (f *chipFlags) openArchive(path string) (*backup.File, chip.Options, error)
 	if f.cmd.Flags().Changed("least-moves") {
 		d.LeastMoves = asked.LeastMoves
 	}
+	d.Without = asked.Without
 	opts.Image, opts.HostMemory = f.image, f.hostMemory
 	if err == nil {
 		opts.Store, err = store.Default()

@@ -24,6 +24,7 @@ import (
 	"rookery/internal/machine"
 	"rookery/internal/replication/sim"
 	"rookery/internal/storage/image"
+	"rookery/internal/tuning"
 )
 
 // program is a guest, as the only file of an image.
@@ -67,10 +68,19 @@ func (p *program) factory(kernels, leastMoves int) machine.Factory {
 	return p.factoryOf(p.config(kernels, leastMoves))
 }
 
-func (p *program) factoryOf(config node.Config) machine.Factory {
+func (p *program) factoryOf(config node.Config) machine.Factory { return p.factoryWithout(config, 0) }
+
+func switchesOf(copy uint32, without tuning.Set) *tuning.Board {
+	if copy%2 == 0 {
+		without |= tuning.SetOf(tuning.QuickPaths)
+	}
+	return tuning.Without(without)
+}
+
+func (p *program) factoryWithout(config node.Config, without tuning.Set) machine.Factory {
 	copies := make([]atomic.Uint32, len(config.Cores))
 	return func(id int, send machine.Send) machine.Machine {
-		return kernel.New(config, id, kernel.Host{Disk: &p.disk, NoQuickPaths: copies[id].Add(1)%2 == 0}, send)
+		return kernel.New(config, id, kernel.Host{Disk: &p.disk, Switches: switchesOf(copies[id].Add(1), without)}, send)
 	}
 }
 

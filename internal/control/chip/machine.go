@@ -12,6 +12,7 @@ import (
 	"rookery/internal/riscv/jit"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
+	"rookery/internal/tuning"
 )
 
 // EngineVariable, set to "interpreter" in the environment, switches the translator off.
@@ -29,6 +30,9 @@ func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 	}
 	if host.Engine == nil {
 		host.Engine = c.newEngine()
+	}
+	if host.Switches == nil {
+		host.Switches = tuning.Without(c.Without)
 	}
 	recorder := stamp.Recorder(c.stampsPath(), instance.Date)
 	return func(id int, send machine.Send) machine.Machine {

@@ -17,6 +17,7 @@ import (
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/image"
+	"rookery/internal/tuning"
 )
 
 // An RPC is something that has to be done on a particular host. On another host than this, it
@@ -136,6 +137,7 @@ type sighting struct {
 	Awaited      string
 	LostFile     bool
 	VerifiedAgo  time.Duration
+	Uses         tuning.Uses
 }
 
 // carryOut does an RPC on this host.

@@ -11,6 +11,7 @@ import (
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
+	"rookery/internal/tuning"
 )
 
 // The states that are seen from outside. The others are package instance's.
@@ -57,6 +58,8 @@ type Status struct {
 	Queued *machine.Queued `json:"queued"`
 	Jobs   *JobCounts      `json:"jobs"`
 	Usage  []HostUsage     `json:"usage"`
+	// Uses counts how often the living instances have used each short cut and rule.
+	Uses tuning.Uses `json:"uses"`
 	// Warnings say what is full.
 	Warnings []string `json:"warnings"`
 	// Durability is the one in force, which may be more than was asked for.
@@ -104,6 +107,7 @@ type InstanceStatus struct {
 	seating      replica.Seating
 	waitsForRoom bool
 	verifiedAgo  time.Duration
+	uses         tuning.Uses
 	// onlyUnstocked says that it is CatchingUp for its host's files, and that its logs are Up.
 	onlyUnstocked bool
 }
@@ -142,7 +146,7 @@ func (c *Chip) status(ctx context.Context, d depth) Status {
 // statusOfKernels asks only the instances. So a supervisor may call it, which would lose its own lock by looking at that.
 func (c *Chip) statusOfKernels(ctx context.Context, d depth) Status {
 	all, own := c.query(ctx, c.All(), d), c.Kernels()
-	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability}
+	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Uses: tuning.Uses{}}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 	s.Clocks, s.BrokenLinks = clocksOf(all), c.brokenLinks(all)
 	layout := c.Layout()
@@ -154,6 +158,7 @@ func (c *Chip) statusOfKernels(ctx context.Context, d depth) Status {
 		s.Kernels = append(s.Kernels, KernelStatus{ID: id, CoreType: c.Core(id).Type, Instance: -1, State: Leaderless})
 	}
 	for _, inst := range all {
+		s.Uses.Add(inst.uses)
 		for _, told := range inst.leads {
 			k, rival := &s.Kernels[told.ID], newest[told.ID]
 			if k.Instance >= 0 && cmp.Or(cmp.Compare(told.Epoch, rival.Epoch), cmp.Compare(told.Term, rival.Term)) <= 0 {
@@ -214,7 +219,7 @@ func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
 				s.leads, s.clockAhead = o.Instances[i].Leads, o.Instances[i].ClockAhead
 				s.detours, s.hostDetours, s.awaited = o.Instances[i].Detours, o.Detours, o.Instances[i].Awaited
 				s.lostFile, s.disk, s.verifiedAgo = o.Instances[i].LostFile, o.Disk, o.Instances[i].VerifiedAgo
-				s.seating, s.waitsForRoom = o.Instances[i].Seating, o.Instances[i].WaitsForRoom
+				s.seating, s.waitsForRoom, s.uses = o.Instances[i].Seating, o.Instances[i].WaitsForRoom, o.Instances[i].Uses
 			}
 			if s.State == instance.Up && s.seating.Version < version {
 				s.State = instance.CatchingUp
@@ -265,7 +270,7 @@ func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
 			told = instance.Status{State: Silent}
 		}
 		s.State, s.Reason, s.Leads, s.ClockAhead = told.State, told.Reason, told.Kernels, told.ClockAhead
-		s.Detours, s.Awaited, s.LostFile = told.Detours, told.Awaited, told.LostFile
+		s.Detours, s.Awaited, s.LostFile, s.Uses = told.Detours, told.Awaited, told.LostFile, told.Uses
 		s.Seating, s.WaitsForRoom, s.VerifiedAgo = told.Seating, told.WaitsForRoom, told.VerifiedAgo
 	}
 	return s

@@ -132,7 +132,7 @@ func (c *Chip) Command(ctx context.Context, job Job) *exec.Cmd {
 type Status struct {
 	Kernels            []Kernel
 	Instances, Keepers []Instance
-	Counters           map[string]float64
+	Counters, Uses     map[string]float64
 	// FolderServer is the process that serves the folders of the host that was asked.
 	FolderServer int `json:"folder_server"`
 	// Supervisor starts that process again.

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // A reader on another kernel that takes small pieces of a long stream would pay a round trip for each. So the stream's keeper
@@ -75,7 +76,7 @@ func beginAdvance(t *node.Task, c Cap) {
 	if r.reader != c || r.kernel != t.From || !r.Settled() || len(front) < r.out.readSize {
 		return
 	}
-	if r.out.leftovers++; r.out.leftovers < leastLeftovers<<r.out.doublings || d.object.party.due() {
+	if r.out.leftovers++; r.out.leftovers < leastLeftovers<<r.out.doublings || d.object.party.due() || !n.Switches.Use(tuning.Advances) {
 		return
 	}
 	r.out.open, r.out.sent, part.Of(n).lenders[r.reader] = true, min(len(front), MaxTransfer), flow

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // Threads on many kernels may each open something and close it at once. The home then delegates those very descriptors as a brief
@@ -43,7 +44,7 @@ func (d *delegations) judgeBrief(empty, swept bool) {
 func (tb *Table) briefSpan(t *node.Task, fds ...int) span {
 	first, end := fds[0], fds[len(fds)-1]+1
 	if d := tb.delegated; d == nil || d.closing.streak < leastCloses+d.closing.wariness || end-first != len(fds) || len(fds) > openingBlock ||
-		!tb.mayDelegate(t, end-1) || tb.vacantUntil(first, end) != end {
+		!tb.mayDelegate(t, end-1) || tb.vacantUntil(first, end) != end || !t.Node.Switches.Use(tuning.BriefBlocks) {
 		return span{}
 	}
 	return span{first, end, brief}

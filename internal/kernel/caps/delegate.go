@@ -7,6 +7,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // A table's home delegates blocks of free descriptors to kernels that keep asking for new ones (block.go).
@@ -182,7 +183,7 @@ type verdict struct{ habitual, given bool }
 func (tb *Table) judgeHabit(t *node.Task, v *verdict, anyFree, single bool) bool {
 	afar := t.From != t.Node.ID
 	if (afar || tb.delegated != nil) && !v.given {
-		*v = verdict{tb.delegations().count(t.From, anyFree) && afar && single, true}
+		*v = verdict{tb.delegations().count(t.From, anyFree) && afar && single && t.Node.Switches.Use(tuning.Blocks), true}
 	}
 	return v.habitual
 }

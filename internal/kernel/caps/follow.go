@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // So many of a table's first descriptors are looked at when a thread moves, and so many parties go after it.
@@ -19,7 +20,8 @@ func (tb *Table) SendAfter(thread int32, to node.ID, followed []Cap) (sent []Cap
 		if !c.Roams || len(sent) == mostFollowing {
 			return
 		}
-		if d, err := Find(n, c); err == nil && d.object.party.user == thread && d.object.party.free(n) && d.object.party.holds() == 0 {
+		if d, err := Find(n, c); err == nil && d.object.party.user == thread && d.object.party.free(n) && d.object.party.holds() == 0 &&
+			n.Switches.Use(tuning.FilesFollow) {
 			d.object.party.send(n, to)
 			sent = append(sent, c)
 		}

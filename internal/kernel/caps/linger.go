@@ -1,6 +1,9 @@
 package caps
 
-import "rookery/internal/kernel/node"
+import (
+	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
+)
 
 // A reader on another kernel that is faster than its writer would be answered for each small write. So in a long stream
 // a read that may block waits a little for more, as if it had been scheduled late. That changes no result.
@@ -23,7 +26,7 @@ type lingering struct {
 
 // wait returns ErrWait or nil, for a read that has so many bytes before it.
 func (l *lingering) wait(t *node.Task, ready int) error {
-	if now := t.Node.Now(); ready > 0 && ready < lingerBatch && l.earned >= lingerPrice && !t.Interrupted() {
+	if now := t.Node.Now(); ready > 0 && ready < lingerBatch && l.earned >= lingerPrice && !t.Interrupted() && t.Node.Switches.Use(tuning.Lingering) {
 		if l.since == 0 {
 			l.since, l.written = now, now
 		}

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // A Roamer is a File whose state can be taken to another kernel as it is, together with that of the others in its party.
@@ -164,7 +165,7 @@ func (d *Description) NoteUse(n *node.Node, by node.ID, use Use) {
 	if p.usedAt != 0 && n.Now() < p.usedAt+contestTime {
 		enough = contestedClaim
 	}
-	if c.uses = min(c.uses+1, contestedClaim<<mostMoveDoublings); c.uses >= enough<<p.doublings {
+	if c.uses = min(c.uses+1, contestedClaim<<mostMoveDoublings); c.uses >= enough<<p.doublings && n.Switches.Use(tuning.Lodging) {
 		p.destination = *c
 	}
 }

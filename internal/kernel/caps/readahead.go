@@ -5,6 +5,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // A reader on another kernel that takes turns with a writer is often a little late: its data is at the home before its
@@ -148,7 +149,7 @@ func ReadyFor(n *node.Node, c Cap, kernel node.ID) {
 }
 
 func (r *ReadAhead) lend(n *node.Node) {
-	if r.turns >= leastTurns<<r.doublings && r.Settled() {
+	if r.turns >= leastTurns<<r.doublings && r.Settled() && n.Switches.Use(tuning.StreamLoans) {
 		r.lendAll(n)
 	}
 }

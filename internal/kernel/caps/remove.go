@@ -3,6 +3,7 @@ package caps
 import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 func init() { codec.Register((*closeRange)(nil), (*emptied)(nil)) }
@@ -25,11 +26,14 @@ func (tb *Table) empty(t *node.Task, ask *node.Ask, first, last int) (*emptied, 
 	if ask.Begun() {
 		return atHome[*emptied](t, ask, tb, nil)
 	}
-	excused := first == last && !tb.atHome()
-	if excused {
+	oneAfar := first == last && !tb.atHome()
+	if oneAfar {
 		if b := tb.blockOf(first); b != nil && b.kind != taken {
 			return here[*emptied](t, ask, tb, closesHere.New(t, closeHere{fd: first}))
 		}
+	}
+	excused := oneAfar && t.Node.Switches.Use(tuning.ExcusedCloses)
+	if excused {
 		tb.closing[first]++
 	}
 	tb.giveUp(func(b *block) bool { return first < b.end && (b.kind == lowest || b.first <= last) })

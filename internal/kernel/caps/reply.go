@@ -1,6 +1,9 @@
 package caps
 
-import "rookery/internal/kernel/node"
+import (
+	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
+)
 
 // A client writes a question to its server's kernel, and then reads the reply from there: two round trips. The server has often
 // replied before the first is over. So a kernel remembers who has just written to it, and lends what is then written for that
@@ -91,7 +94,7 @@ func (r *ReadAhead) lendReply(n *node.Node) {
 	if c.asked = found; !found || n.Now() > asked.time+within || !r.Settled() {
 		return
 	}
-	if c.replies++; c.replies >= 1<<r.doublings {
+	if c.replies++; c.replies >= 1<<r.doublings && n.Switches.Use(tuning.ReplyLoans) {
 		r.noteReader(c.through, asked.kernel, r.out.readSize)
 		r.lendAll(n)
 	}

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // A revoked capability stays so, and to close it has no effect. So a kernel that has heard of the revoke refuses its
@@ -21,7 +22,7 @@ func init() { codec.Register(revokedAfar{}, ownRevoked(nil), refuseRevoked{}, dr
 
 // NoteRevoked says that a read through the capability has failed with EKEYREVOKED. That proves nothing, since a file may pass on another's error.
 func (c Cap) NoteRevoked(n *node.Node) {
-	if c.Derived && c.Home != n.ID {
+	if c.Derived && c.Home != n.ID && n.Switches.Use(tuning.NewsOfRevokes) {
 		part.Of(n).curiosity = curiousUses
 	}
 }

@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // Each compiler looks at /tmp, makes a file there, and removes it. Every such change would take a report, a publication and a poll.
@@ -43,7 +44,8 @@ func (r *announceChange) Serve(t *node.Task) (any, error) {
 func (c *claim) mayAnnounce(n *node.Node) bool {
 	sh := c.shard
 	if c.class == nil {
-		c.announces = sh.dir.isTop() && !sh.reported && (sh.heat.changes < mostAnnounced || n.Date()-sh.heat.since > hotPeriod)
+		c.announces = sh.dir.isTop() && !sh.reported && (sh.heat.changes < mostAnnounced || n.Date()-sh.heat.since > hotPeriod) &&
+			n.Switches.Use(tuning.Announcements)
 	}
 	return c.announces
 }

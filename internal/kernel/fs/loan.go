@@ -10,6 +10,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // A temporary file is made, perhaps renamed from "x.new" to "x", and removed, all by one kernel. Where a shard has
@@ -89,14 +90,14 @@ func (c *claim) setOrLend(t *node.Task, file Entry, thread int32) *borrowed {
 	}
 	maker := sh.noteMaker(t, thread, c.slot)
 	mayLend := t.From != n.ID && sh.reclaiming == 0 && c.slot.claims == 1
-	if mayLend && maker.isSteady() && (sh.spread || !sh.heat.high(n)) { // a hot one must come to rest, to be spread
+	if mayLend && maker.isSteady() && (sh.spread || !sh.heat.high(n)) && n.Switches.Use(tuning.PrefixLoans) { // a hot one must come to rest, to be spread
 		if sh.clearWay(t, maker) {
 			c.set(t, file)
 			return sh.lendPrefix(t, maker, c.slot)
 		}
 		mayLend = !maker.isSteady() // or this loan would be in the way next time
 	}
-	if mayLend && sh.favour > 0 && file.Inode.Home == t.From && !c.slot.entry.exists() {
+	if mayLend && sh.favour > 0 && file.Inode.Home == t.From && !c.slot.entry.exists() && n.Switches.Use(tuning.NameLoans) {
 		if loan := c.lend(t, file); loan != nil {
 			return loan
 		}

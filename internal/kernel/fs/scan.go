@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // A program that compares a whole tree with what it remembers, as git and rsync do, would make a round trip for each file.
@@ -36,7 +37,7 @@ func (s *scan) underWay(n *node.Node) bool {
 
 // grantAll adds to a lookup's answer the other classes of the directory, and its files' attributes, as far as that needs no waiting.
 func (sh *shard) grantAll(t *node.Task, dir Ref, g *grantNames) {
-	if sh.spread || sh.slots.byName.Len() > mostScanned {
+	if sh.spread || sh.slots.byName.Len() > mostScanned || !t.Node.Switches.Use(tuning.Scans) {
 		return
 	}
 	s, granted := part.Of(t.Node), g.Classes

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/tuning"
 )
 
 // A file that is stored may be far larger than any memory, and grants of its pages would leave a record of each at its home. So another
@@ -71,7 +72,7 @@ func (s *state) streamFor(n *node.Node, file node.Name, a *Attributes, offset in
 		st.start, st.asked, st.skims = offset, offset, false
 	}
 	st.at = offset
-	if !a.Streamed && !st.skims && offset-st.start >= leastRun && !slices.Contains(s.skimmed, file) {
+	if !a.Streamed && !st.skims && offset-st.start >= leastRun && !slices.Contains(s.skimmed, file) && n.Switches.Use(tuning.Skimming) {
 		if _, st.skims = vm.FirstMissing(n, a.Object, offset, end); st.skims {
 			s.skimmed = append(s.skimmed[max(0, len(s.skimmed)+1-mostSkimmed):], file)
 		}

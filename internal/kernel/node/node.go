@@ -8,6 +8,7 @@ import (
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
 	"rookery/internal/storage/image"
+	"rookery/internal/tuning"
 )
 
 func init() { codec.Register((*Node)(nil), abi.Errno(0), Name{}) }
@@ -104,6 +105,8 @@ type Host struct {
 	Chunks machine.ChunkStore
 	// Check, if not nil, is for CanRead.
 	Check machine.Check
+	// Switches must be the same for every copy of a kernel, but for tuning.QuickPaths.
+	Switches *tuning.Board
 	// Stamp, if not nil, is told of each stamp call. Nothing comes back: see package stamp.
 	Stamp func(args [4]uint64, messages uint64)
 }

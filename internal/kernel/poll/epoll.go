@@ -9,6 +9,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 func init() {
@@ -70,7 +71,9 @@ const EventSize, MostEvents = 16, maxItems
 // NewEpoll makes an epoll that is homed on n.
 func NewEpoll(n *node.Node) caps.Ticket {
 	ticket := caps.NewRoot(n, &Epoll{name: n.NewName(), items: map[itemKey]*item{}}, abi.O_RDWR, "anon_inode:[eventpoll]")
-	caps.Roam(n, &ticket)
+	if n.Switches.Use(tuning.RoamingEpolls) {
+		caps.Roam(n, &ticket)
+	}
 	return ticket
 }
 

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // The calls that change a file's attributes or length, and those that have nothing to do because a
@@ -297,7 +298,7 @@ func sysMemfdCreate(c *Call) (uint64, error) {
 			return caps.Ticket{}, err
 		}
 		ticket, err := fs.NewMemoryFile(c.Task, name, flags&abi.MFD_ALLOW_SEALING != 0, c.Thread.Credentials.Owner())
-		if err == nil && !c.Thread.Process.Solitary() { // or else it moves with its process
+		if err == nil && !c.Thread.Process.Solitary() && c.Node.Switches.Use(tuning.RoamingMemfds) { // a solitary one's moves with its process
 			caps.Roam(c.Node, &ticket)
 		}
 		return ticket, err

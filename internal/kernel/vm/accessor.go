@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/tuning"
 )
 
 // An Accessor is how the kernel uses memory on behalf of one thread.
@@ -89,7 +90,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 	x.unpinThose(func(pinned pageKey) bool { return !pinned.before(key) })
 	var next history
 	habitual := false
-	if p.is(pageLost) {
+	if p.is(pageLost) && m.node.Switches.On(tuning.Habits) {
 		next, habitual = x.history.habit(regained{page: key, write: write})
 	}
 	if habitual {

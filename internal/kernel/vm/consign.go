@@ -6,6 +6,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // The pages that a thread has been writing go after it through their homes, in one message to each home and
@@ -55,7 +56,8 @@ func (x *Accessor) Consign(to node.ID) WorkingSet {
 	var shipments []*shipment
 	for i := range w.touches {
 		t := &w.touches[i]
-		t.passed = t.write && m.has(t.page, owned) && m.holds.find(t.page) == nil && m.object(t.page.Object).pages.get(t.page.Index).stay != guest
+		t.passed = t.write && m.has(t.page, owned) && m.holds.find(t.page) == nil && m.object(t.page.Object).pages.get(t.page.Index).stay != guest &&
+			m.node.Switches.Use(tuning.Consignments)
 		if !t.passed {
 			continue
 		}

@@ -1,6 +1,9 @@
 package vm
 
-import "rookery/internal/riscv"
+import (
+	"rookery/internal/riscv"
+	"rookery/internal/tuning"
+)
 
 // A lock that guards what is only read often lies on a page that every thread reads. To take it would recall all their copies, and
 // each would stand still until it had fetched the same bytes again. So a kernel first tries to run the whole critical section on its own
@@ -44,6 +47,7 @@ func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64,
 	}
 	switch {
 	case executed > 0:
+		n.Switches.Count(tuning.Elisions)
 		p.set(pageElided)
 		p.clear(pageMigratory)
 		p.unelided = 0
@@ -61,7 +65,7 @@ func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64,
 // lockAt returns the record of a fault's page, if that may be for a lock which is worth eliding, and otherwise nil.
 func (x *Accessor) lockAt(r *riscv.Registers, fault riscv.Trap) *page {
 	a, index := x.Space.arenaAt(fault.Addr), fault.Addr>>pageShift
-	if a == nil || fault.Access != riscv.Write {
+	if a == nil || fault.Access != riscv.Write || !x.task.Node.Switches.On(tuning.Elisions) {
 		return nil
 	}
 	switch p := a.pages.pages.get(index); {

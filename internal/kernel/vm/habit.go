@@ -1,6 +1,10 @@
 package vm
 
-import "slices"
+import (
+	"slices"
+
+	"rookery/internal/tuning"
+)
 
 // A thread that works in rounds wants the same pages back in each: the edges of its neighbours' parts of a grid, and its own
 // that they have read. So it remembers the order in which it has regained pages. When it lacks one of those again, it asks
@@ -93,6 +97,7 @@ func (m *Memory) repeat(habit history) {
 		if p := o.pages.get(use.page.Index); p.is(pageLost) && !p.hasLock() && p.stay == notPassed {
 			request := m.request(use.page, use.write, true)
 			request.Follows = true
+			m.node.Switches.Count(tuning.Habits)
 			b.add(use.page.Object.home, request)
 		}
 	}

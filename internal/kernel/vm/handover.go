@@ -6,6 +6,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // A private page goes straight from its owner to the next. The home lists the next owner at once, and
@@ -32,7 +33,7 @@ func (o *Object) newOwnerEpoch(line *pageLine, owner node.ID) uint64 {
 // t must have its turn.
 func (r acquire) handOver(t *node.Task, o *Object, p *page) *handOver {
 	line := p.line
-	if !line.exclusive() || r.Guess || o.id.isFile() || t.From == t.Node.ID {
+	if !line.exclusive() || r.Guess || o.id.isFile() || t.From == t.Node.ID || !t.Node.Switches.On(tuning.HandOvers) {
 		return nil
 	}
 	h := &handOver{Page: r.Page, Owner: line.Holders()[0], OwnerEpoch: line.ownerEpoch, Central: line.throng.central(t.Node)}
@@ -42,6 +43,7 @@ func (r acquire) handOver(t *node.Task, o *Object, p *page) *handOver {
 	if !r.Write {
 		return nil
 	}
+	t.Node.Switches.Count(tuning.HandOvers)
 	line.Remove(h.Owner)
 	line.passers.Add(h.Owner)
 	o.countGrant(t.From)

@@ -3,6 +3,7 @@ package vm
 import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/tuning"
 )
 
 // To lock a mutex, or to add to a count, a program first loads from the page. In memory that processes share, that fetches a copy, and the
@@ -38,7 +39,7 @@ func (x *Accessor) FaultAt(pc, ticks, addr uint64, access riscv.Access) error {
 	load, all := &x.sharedLoad, &x.Space.memory.intents
 	if access == riscv.Read && x.lacksSharedPage(addr) {
 		if i := all.of(pc); load.pc != pc || load.tick != ticks {
-			if *load = (sharedLoad{pc: pc, page: addr >> pageShift, tick: ticks}); i.pc == pc && i.left > 0 {
+			if *load = (sharedLoad{pc: pc, page: addr >> pageShift, tick: ticks}); i.pc == pc && i.left > 0 && x.task.Node.Switches.Use(tuning.Intents) {
 				i.left, load.toStore = i.left-1, true
 			}
 		}

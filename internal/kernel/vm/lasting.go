@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/tuning"
 )
 
 // A thread that has moved goes on protecting, discarding and replacing small ranges that it mapped elsewhere. A kernel that
@@ -86,7 +87,7 @@ func (a *arena) wouldLast(by node.ID, e *edit) bool {
 	if a.loans == nil {
 		a.loans = new(loans)
 	}
-	return a.loans.repeats.note(spanOf(start, end), by) && a.hasRoomToLend()
+	return a.loans.repeats.note(spanOf(start, end), by) && a.hasRoomToLend() && a.node().Switches.Use(tuning.LastingLoans)
 }
 
 // lendLasting follows the edit, which has recalled every copy of the mapping. It returns nil if a third kernel has to do with a page.

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/tuning"
 )
 
 // A kernel that protects a small range from afar is about to use it, so the answer brings the mapping and a page.
@@ -89,7 +90,7 @@ func (a *arena) grantProtected(t *node.Task, start, end uint64) any {
 	if m.Prot == 0 || end-start > smallRange*PageSize {
 		return nil
 	}
-	answer := protected{Lent: end <= m.End && a.worthLending(t.From, m, pages)}
+	answer := protected{Lent: end <= m.End && a.worthLending(t.From, m, pages) && t.Node.Switches.Use(tuning.RangeLoans)}
 	switch first := o.pages.get(pages.First); {
 	case answer.Lent:
 		a.isolate(start, end)

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/tuning"
 )
 
 // Read-ahead stops at the end of a mapping, so reading many small ones that other kernels made costs a round
@@ -75,7 +76,7 @@ func (a *arena) wantsOffer(access riscv.Access) bool {
 		return false
 	}
 	w.faults++
-	return (w.proven() || w.faults > faultsBeforeOffers+w.wariness) && !a.offers.asked
+	return (w.proven() || w.faults > faultsBeforeOffers+w.wariness) && !a.offers.asked && a.node().Switches.Use(tuning.Offers)
 }
 
 // canOffer reports whether a mapping is small and plain, and nobody is writing it from afar or about to.

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 func init() { codec.Register((*batch)(nil)) }
@@ -89,7 +90,7 @@ func (o *Object) held(s span) (count int) {
 func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span) error {
 	if o := m.object(key.Object); o != nil {
 		p := o.pages.get(key.Index)
-		if request := p.partnerRequest(key, write); request != nil {
+		if request := p.partnerRequest(key, write); request != nil && m.node.Switches.Use(tuning.Pairs) {
 			return t.Fetch(p.partner, request)
 		}
 	}
@@ -131,7 +132,7 @@ func (m *Memory) guess(id ObjectID, pages []uint64, write bool) {
 	for _, index := range pages {
 		switch next := (pageKey{id, index}); {
 		case m.has(next, modeFor(write)):
-		case id.home == m.node.ID || write && m.has(next, shared):
+		case id.home == m.node.ID || write && m.has(next, shared) || !m.node.Switches.Use(tuning.Runs):
 			ahead.add(id.home, m.request(next, write, true))
 		default:
 			together.Pages = append(together.Pages, index)

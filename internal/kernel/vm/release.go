@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // A kernel that changes a range away from its home usually holds some of it. It gives that up before it asks,
@@ -40,7 +41,7 @@ func (a *arena) release(action Action, start, end uint64) release {
 		slices.ContainsFunc(o.memory.holds.held, func(h *hold) bool { return h.page.Object == o.id && pages.has(h.page.Index) }) {
 		return release{}
 	}
-	if action == Unmap && !o.releasePages(pages) {
+	if !a.node().Switches.Use(tuning.Releases) || action == Unmap && !o.releasePages(pages) {
 		return release{}
 	}
 	a.remove(start, end)

@@ -10,6 +10,7 @@ import (
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/tuning"
 )
 
 // When dozens of kernels each want a moment with one page, as at a barrier, even a chain of hand-overs is one
@@ -199,7 +200,7 @@ func (x *Accessor) planRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.T
 	if x.task.Node.Ticks-x.remoteAtomics.tick > fightTicks {
 		x.remoteAtomics.run = 0
 	}
-	if x.remoteAtomics.run >= mostRemoteAtomics {
+	if x.remoteAtomics.run >= mostRemoteAtomics || !x.task.Node.Switches.Use(tuning.RemoteAtomics) {
 		return nil
 	}
 	x.remoteAtomics.run, o.rd = x.remoteAtomics.run+1, in.Rd

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/tuning"
 )
 
 // An allocator often reserves a large range that nobody may touch, and makes it writable from the front, a page or two
@@ -52,7 +53,7 @@ func (a *arena) lendReserve(t *node.Task, start, end uint64) any {
 		next.End-end < leastReserve*PageSize || slices.ContainsFunc(next.holders, func(id node.ID) bool { return id != t.From }) {
 		return nil
 	}
-	if l := a.loans; l != nil && (len(l.open) >= mostReserves || l.beingRecalled()) {
+	if l := a.loans; l != nil && (len(l.open) >= mostReserves || l.beingRecalled()) || !t.Node.Switches.Use(tuning.Reserves) {
 		return nil
 	}
 	reserve := spanOf(end, min(next.End, end+mostReserve*PageSize))

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
+	"rookery/internal/tuning"
 )
 
 // "Nothing is mapped there" is a grant too, for programs that fault on purpose. A kernel that has been
@@ -91,7 +92,7 @@ func (v *vacancies) use(index uint64) bool {
 // grantHoles tells a kernel that is being refused a mapping the holes of that block.
 // It is for a task that has passed the line.
 func (a *arena) grantHoles(to node.ID, addr uint64) {
-	if len(a.vacancies.listed) >= mostHoles {
+	if len(a.vacancies.listed) >= mostHoles || !a.node().Switches.Use(tuning.Vacancies) {
 		return
 	}
 	block := spanOf(addr, addr+1).blocks()

@@ -17,6 +17,7 @@ import (
 	"rookery/internal/replication/commit"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
+	"rookery/internal/tuning"
 )
 
 // Durability says what an entry must survive before a replica acknowledges it.
@@ -112,6 +113,8 @@ type Config struct {
 	// Gauge, if it is set, counts this process against that. Overflow is then where the frames of its machines go that do not fit.
 	Gauge    *Gauge    `json:"-"`
 	Overflow *Overflow `json:"-"`
+	// Switches is replica.Config's.
+	Switches *tuning.Board `json:"-"`
 	// CoreMemory is the memory of the chip's largest core, or 0 if it is not known.
 	CoreMemory int64 `json:"core_memory,omitempty"`
 	// StartRescuer starts a process that gives conn to ServeRescues. It is for a Mode with flushes.

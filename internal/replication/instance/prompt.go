@@ -1,25 +1,16 @@
 package instance
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
 // A kernel stands still while it is saved or replayed, and so do all who need it. So that work has a thread of its own, the prompt
-// thread, which does not become nicer with a paced instance (manners.go).
-//
-// Among the loops of a full host that is worth about half a core. A replay may last seconds, so it also rushes: it takes a higher
-// priority than the loops', where the process has the privilege. Many at once would silence those loops, and cause more
-// take-overs. So the arbiter lets replays rush only while they are few. See journal/stalls-in-the-day.md.
-const (
-	rushNice = 12
-	// Replays may rush on one core in rushPart.
-	rushPart = 4
-	// mayRush is a word of the arbiter's, like mayGo.
-	mayRush byte = 'r'
-)
+// thread, which does not become nicer with a paced instance (manners.go). While the arbiter allows, a replay on it rushes.
+
+// rushNice is how much less nice than the loops a thread that rushes is. That takes privilege.
+const rushNice = 12
 
 // firstNice is how nice the process was when it started.
 var firstNice = niceOf(0)
@@ -38,22 +29,5 @@ func (p *promptThread) keepPace(replaying bool) {
 			nice -= rushNice
 		}
 		_ = unix.Setpriority(unix.PRIO_PROCESS, p.tid, nice) // without it, the replay is only slower
-	}
-}
-
-// directReplays follows a change in how many replays c has.
-func (a *arbiter) directReplays(c *claimant) {
-	a.replaying = slices.DeleteFunc(a.replaying, func(other *claimant) bool { return other == c })
-	if c.wants.replays > 0 {
-		a.replaying = append(a.replaying, c)
-	} else {
-		c.tell(mayGo, a.now)
-	}
-	word := mayGo
-	if a.replays <= a.cores/rushPart {
-		word = mayRush
-	}
-	for _, r := range a.replaying {
-		r.tell(word, a.now)
 	}
 }

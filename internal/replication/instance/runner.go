@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/replication/cores"
 	"rookery/internal/replication/replica"
 )
 
@@ -171,7 +172,7 @@ func (r *runner) run(signal <-chan struct{}, offer holder, tid chan<- int) {
 	humble := offer == offeredToHumbleThread
 	defer becomeGuestThread(humble)()
 	tid <- unix.Gettid()
-	core := anyCore
+	core := cores.Any
 	for range signal {
 		core = r.binding.follow(core) // which may wait for that core
 		for r.holder.CompareAndSwap(offer, heldByThread) {

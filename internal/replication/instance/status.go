@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rookery/internal/replication/replica"
+	"rookery/internal/tuning"
 )
 
 // The states of an instance. One that is dead or paused does not answer.
@@ -54,6 +55,7 @@ type Status struct {
 	ClockAhead time.Duration `json:"clock_ahead,omitempty"`
 	// VerifiedAgo, unless it is zero, says that State shows all damage to its files that is older: see Verify.
 	VerifiedAgo time.Duration `json:"verified_ago,omitempty"`
+	Uses        tuning.Uses   `json:"uses,omitempty"`
 }
 
 // KernelStatus describes one kernel.

@@ -9,6 +9,7 @@ import (
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
+	"rookery/internal/tuning"
 )
 
 // Times are nanoseconds on the host's clock.
@@ -54,6 +55,8 @@ type Config struct {
 	AbsentAfter time.Duration
 	// KernelsPerCore is about how many of the host's kernels share each of its cores. Only speed depends on it.
 	KernelsPerCore int
+	// Switches has the rules for cores.
+	Switches *tuning.Board
 	// Crowd, if set, says how many threads want each of the host's cores now.
 	Crowd func() int
 	// Busy, if set, says for what part of the time since it was last called the host's cores were in use.

@@ -6,7 +6,6 @@ package replica
 type lag struct {
 	worst, at        int64
 	lateness, before int64 // of the last timer, and of the one before
-	usual            int64 // lateness, smoothed
 }
 
 func (l *lag) value(now int64) int64 {
@@ -31,8 +30,6 @@ func (l *lag) late(now, by int64) {
 	}
 	l.raise(now, sample)
 	l.lateness, l.before = by, l.lateness
-	const mostCounted = 6 * millisecond
-	l.usual += (min(by, mostCounted) - l.usual) / 32
 }
 
 // ofHost is the part of the lag that is known not to be the network's. Only that is made worse by

@@ -37,12 +37,12 @@ func (l *leader) onBatch(from int, b *channel.Batch) {
 	case l.engine == nil || l.halted != "": // the sender will try again
 	case b.Token != 0:
 		if len(b.Messages) > 0 || b.Peer == 0 || b.Flags&channel.FlagClose != 0 { // a command waits for each, or a guest for a folder's server
-			l.windows.slack.hurry()
+			l.windows.slack.Hurry(l.n.now)
 		}
 		l.sessions.onBatch(from, b)
 	default:
 		if b.Flags&channel.FlagHurry != 0 {
-			l.windows.slack.hurry()
+			l.windows.slack.Hurry(l.n.now)
 		}
 		l.post.absorb(l.post.link(b.Peer), from, b)
 	}

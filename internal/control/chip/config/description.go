@@ -12,6 +12,7 @@ import (
 	"rookery/chips"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
+	"rookery/internal/tuning"
 )
 
 // MaxKernels is the most cores that a chip can have: as many as glibc's set of CPUs holds.
@@ -35,6 +36,9 @@ type Description struct {
 	// kernels, one gcc -O2 took 81 s for 8, before large processes were passed over. Turn it on for load tests alone. See
 	// journal/hot-pages.md and journal/audit.md.
 	LeastMoves int `toml:"least_moves" json:"least_moves"`
+	// Without has the short cuts and rules that are switched off. That gains nothing, and is for measuring what they are worth. No chip
+	// file has it. See journal/switches.md.
+	Without tuning.Set `toml:"-" json:"without,omitzero"`
 	// Latency is how long a message between cores takes in a report's model. Zero is the default.
 	Latency Duration `toml:"latency,omitzero" json:"latency"`
 	// Costs are the rest of that model's. Nil stands for the defaults.
@@ -130,7 +134,7 @@ func SameNames(a, b []Host) bool {
 }
 
 func (d Description) SameButForHosts(other Description) bool {
-	return d.Pace == other.Pace && d.UserCounters == other.UserCounters &&
+	return d.Pace == other.Pace && d.Without == other.Without && d.UserCounters == other.UserCounters &&
 		d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
 		d.Failures == other.Failures && d.ModelCosts() == other.ModelCosts() && slices.Equal(d.Cores, other.Cores)
 }

@@ -1,11 +1,11 @@
-package instance
+package cores
 
 import "time"
 
 // A kernel that has a turn is deaf whenever Linux has set its thread aside in the middle of a slice. On a host that is short of
 // cores that is most of the time, so the turn gets little done, and delays every thread that needs that kernel. Those fall behind,
 // are hurried, and leave the turns still less. So while kernels say that they are Behind (machine.Hints), there are fewer turns.
-// Those that are left have their rations (package replica), so computations never stop.
+// Those that are left have their rations (ration.go), so computations never stop.
 const (
 	// The turns shrink to leastTurns of the cores, as the part of the claimants that are behind goes from fewBehind to manyBehind.
 	fewBehind, manyBehind = 1.0 / 32, 1.0 / 8
@@ -16,7 +16,7 @@ const (
 
 // lacksCores reports whether that is the likely reason for a thread to be behind. Between hosts the busiest are behind for their round
 // trips, however few the turns. So there it takes a host that is full of loops too (manners.go). See journal/waves.md.
-func (s *server) lacksCores() bool { return len(s.cfg.Chip.Hosts) < 2 || s.manners.home != anyCore }
+func (m *Manners) lacksCores() bool { return !m.ManyHosts || m.home != Any }
 
 // restraint is the arbiter's reason to give fewer turns than there are cores.
 type restraint struct {
@@ -25,11 +25,11 @@ type restraint struct {
 }
 
 // turns returns how many there may be now.
-func (r *restraint) turns(a *arbiter, now time.Time) int {
+func (r *restraint) turns(a *Arbiter, now time.Time) int {
 	behind := 0
-	for _, list := range [...][]*claimant{a.running, a.waiting} {
+	for _, list := range [...][]*Claimant{a.running, a.waiting} {
 		for _, c := range list {
-			if c.wants.behind {
+			if c.wants.Behind {
 				behind++
 			}
 		}
@@ -38,6 +38,6 @@ func (r *restraint) turns(a *arbiter, now time.Time) int {
 	part := min(float64(behind)/float64(max(len(a.running)+len(a.waiting), a.cores)), 2*manyBehind)
 	r.behind += (part - r.behind) * min(float64(now.Sub(r.at))/float64(restraintMemory), 1)
 	r.at = now
-	shortage := min(max((r.behind-fewBehind)/(manyBehind-fewBehind), 0), 1)
+	shortage := between(r.behind, fewBehind, manyBehind)
 	return a.cores - int(shortage*(1-leastTurns)*float64(a.cores))
 }

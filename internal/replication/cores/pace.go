@@ -1,4 +1,6 @@
-package replica
+package cores
+
+import "rookery/internal/tuning"
 
 // A commit costs some tens of microseconds on each of two instances, however much is in it. So when
 // messages come from many sides at once, the leader leaves a gap between its windows. The gap is a
@@ -14,43 +16,36 @@ const (
 	enoughInputs = 3
 	// crowded is the average number of causes of a window from which on there is a gap.
 	crowded = 1.4
-	// maxDeaf bounds how long mail goes unread while a commit is slow.
-	maxDeaf = 20 * millisecond
+	// longestSample keeps one pause from counting for long.
+	longestSample = 20 * millisecond
 )
 
-// pace follows how a kernel's windows come, and sets the gap between them.
-type pace struct {
-	roundTrip int64   // of a commit, smoothed
+// A Pace follows how a kernel's windows come, and sets the gap between them.
+type Pace struct {
+	RoundTrip int64   // of a commit, smoothed
 	causes    float64 // senders and timers in a window, smoothed
 	// inputs is how many a window has, and spacing the time from one window to the next, both smoothed.
 	inputs, spacing float64
 }
 
-// count takes a window, the time since the one before, and whether a timer is due in it.
-func (p *pace) count(w *Window, since int64, timer bool) {
-	count := 0
-	if timer {
-		count++
-	}
-	for i, in := range w.inputs {
-		if i == 0 || in.from != w.inputs[i-1].from {
-			count++
-		}
-	}
-	p.inputs += (float64(len(w.inputs)) - p.inputs) / 16
-	p.spacing += (float64(min(since, maxDeaf)) - p.spacing) / 16
+// Count takes a window's inputs, its senders and timers, and the time since the one before.
+func (p *Pace) Count(inputs, causes int, since int64) {
+	p.inputs += (float64(inputs) - p.inputs) / 16
+	p.spacing += (float64(min(since, longestSample)) - p.spacing) / 16
 	// One burst, such as the answers to a wide recall, does not make a crowd.
-	p.causes += (float64(min(count, 3)) - p.causes) / 16
+	p.causes += (float64(min(causes, 3)) - p.causes) / 16
 }
 
-// gap is the least time from one window to the next.
-func (p *pace) gap() int64 {
-	if !p.isCrowded() {
+// Gap is the least time from one window to the next.
+func (p *Pace) Gap(switches *tuning.Board) int64 {
+	if !p.IsCrowded() || p.RoundTrip <= easyTrip || !switches.Use(tuning.Gaps) {
 		return 0
 	}
-	return min(gapTrips*max(p.roundTrip-easyTrip, 0), maxGap, int64(enoughInputs*p.spacing/max(p.inputs, 1)))
+	return min(gapTrips*(p.RoundTrip-easyTrip), maxGap, int64(enoughInputs*p.spacing/max(p.inputs, 1)))
 }
 
-func (p *pace) timeCommit(took int64) { p.roundTrip += (min(took, 20*millisecond) - p.roundTrip) / 8 }
+// TimeCommit takes a commit's round trip.
+func (p *Pace) TimeCommit(took int64) { p.RoundTrip += (min(took, longestSample) - p.RoundTrip) / 8 }
 
-func (p *pace) isCrowded() bool { return p.causes >= crowded }
+// IsCrowded reports whether messages come from many sides.
+func (p *Pace) IsCrowded() bool { return p.causes >= crowded }

@@ -1,0 +1,119 @@
+package cores
+
+import "rookery/internal/tuning"
+
+// An instance that wakes finds nothing of its own in the processor's caches, and that is most of what a window costs. Where
+// threads mostly sleep, and do a little when their timers go off, a few milliseconds are nothing to them. So such a kernel
+// lets its timers and its mail gather, as Linux does with its timer slack. The fewer cores are to spare, the longer it lets them.
+//
+// A thread that computes, or has fallen behind, has no such time to spare. The messages that it causes are urgent, and
+// hurry their receivers. So whatever the slack costs a thread, it makes up for later.
+//
+// On a host that cannot keep up, all threads fall behind. To hurry them all would make each dearer. So there even a hurried kernel
+// keeps some slack, but little: the busiest threads need a round trip every 14 ms, and must be able to catch up.
+const (
+	// The slack grows from leastSlack to mostSlack as the host goes from easyBusy to fullyBusy, or its timers become crowdedLateness late.
+	leastSlack, mostSlack = 6 * millisecond, 13 * millisecond
+	easyBusy, fullyBusy   = 0.35, 0.85
+	crowdedLateness       = millisecond
+	// A hurried kernel's slack grows from none to hurriedSlack, as its timers become twice as late as that. Until then it would
+	// save few windows, and slow every call of a linker or a script.
+	hurriedSlack = 2 * millisecond
+	// Between hosts a call takes milliseconds whatever the slack, so there a hurried kernel has none. Any other has farSlack, unless
+	// many kernels share a core. It then has slackPerKernel for each of those, or their windows would fill that core.
+	farSlack, slackPerKernel = 3 * millisecond, 1500 * microsecond
+	// busyPeriod is how often Load.Busy is read.
+	busyPeriod = second
+	// hurryTime is how long after an urgent batch the mail that it has overtaken may come.
+	hurryTime = 2 * millisecond
+)
+
+// Load is what an instance knows of its host.
+type Load struct {
+	// Busy is for what part of the time the cores have lately been in use, as it was read at readAt.
+	Busy   float64
+	readAt int64
+	// Lateness is that of the instance's timers, smoothed.
+	Lateness int64
+	// ManyHosts says that the chip has others. KernelsPerCore is about how many kernels share each core of this one.
+	ManyHosts      bool
+	KernelsPerCore int
+}
+
+// Follow reads Busy if that is due. read says for what part of the time since its last call the cores were in use.
+func (l *Load) Follow(now int64, read func() float64) {
+	if now < l.readAt+busyPeriod {
+		return
+	}
+	l.Busy = read()
+	if now > l.readAt+2*busyPeriod { // that is of a time before this work began, which is at its dearest now
+		l.Busy = fullyBusy
+	}
+	l.readAt = now
+}
+
+// NoteTimer takes how late one was.
+func (l *Load) NoteTimer(late int64) {
+	const mostCounted = 6 * millisecond
+	l.Lateness += (min(late, mostCounted) - l.Lateness) / 32
+}
+
+// shortage is how short of cores the host is, as 0 to 1.
+func (l *Load) shortage() float64 {
+	return max(between(l.Busy, easyBusy, fullyBusy), between(l.Lateness, 0, crowdedLateness))
+}
+
+// A Slack is the time that a kernel lets pass between windows, though it has something to apply.
+type Slack struct {
+	Load     *Load
+	Switches *tuning.Board
+	// Paced is the kernel's latest hint.
+	Paced bool
+	// hurriedUntil is how long it is hurried, unless a window with inputs comes first.
+	hurriedUntil int64
+}
+
+// Hurry says that urgent mail has come.
+func (s *Slack) Hurry(now int64) {
+	if s.Switches.On(tuning.Hurrying) {
+		s.hurriedUntil = now + s.hurried() + hurryTime
+	}
+}
+
+// Proposed notes a window.
+func (s *Slack) Proposed(now int64, hasInputs bool) {
+	if s.Paced && now < s.hurriedUntil {
+		s.Switches.Count(tuning.Hurrying)
+	} else if s.Paced && s.Switches.On(tuning.Slack) {
+		s.Switches.Count(tuning.Slack)
+	}
+	if hasInputs {
+		s.hurriedUntil = 0
+	}
+}
+
+// usual is the slack of a kernel that nobody waits for.
+func (s *Slack) usual() int64 {
+	return leastSlack + int64(s.Load.shortage()*float64(mostSlack-leastSlack))
+}
+
+// hurried is the slack of a kernel that somebody waits for.
+func (s *Slack) hurried() int64 {
+	if s.Load.ManyHosts {
+		return 0
+	}
+	return int64(between(s.Load.Lateness, crowdedLateness, 2*crowdedLateness) * float64(hurriedSlack))
+}
+
+// Length is the slack now.
+func (s *Slack) Length(now int64) int64 {
+	switch {
+	case !s.Paced || !s.Switches.On(tuning.Slack):
+		return 0
+	case now < s.hurriedUntil:
+		return s.hurried()
+	case s.Load.ManyHosts:
+		return min(max(farSlack, int64(s.Load.KernelsPerCore)*slackPerKernel), s.usual())
+	}
+	return s.usual()
+}

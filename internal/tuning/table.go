@@ -1,0 +1,109 @@
+package tuning
+
+// Each is counted when what its comment says is begun. journal/switches.md has what each was found to be worth.
+const (
+	// The kernel's short cuts. The file that is named has the invariant.
+
+	QuickPaths    Switch = iota // kernel/quick.go: a call or a fault is served with no task
+	HandOvers                   // vm/handover.go: a page goes straight from owner to owner
+	Pairs                       // vm/pair.go: two that take turns with a page leave its home out
+	Consignments                // vm/consign.go: a written page is sent after a moving thread
+	Offers                      // vm/offer.go: the next small mappings come with one that is read
+	Runs                        // vm/run.go: the pages beyond a fault are asked for in one message
+	Habits                      // vm/habit.go: the pages that followed a fault in earlier rounds are asked for with it
+	Releases                    // vm/release.go: a caller gives up its copies of a range, and is not recalled
+	RangeLoans                  // vm/loan.go: a small range is lent, to be unmapped with no message
+	LastingLoans                // vm/lasting.go: a small range is lent, to be changed again and again
+	Reserves                    // vm/reserve.go: the next part of a heap is lent
+	Vacancies                   // vm/vacancy.go: the holes around a refused address are granted
+	RemoteAtomics               // vm/remote_atomic.go: an atomic operation is done at its page's home
+	Elisions                    // vm/elide.go: a critical section runs on a read copy
+	Intents                     // vm/intent.go: a load that stores have followed asks to own its page
+	ExcusedCloses               // caps/remove.go: a caller gives up a descriptor first, and is not recalled
+	Blocks                      // caps/delegate.go: a kernel is given descriptors to fill and close alone
+	BriefBlocks                 // caps/brief.go: a kernel is given those that it has just opened, to close alone
+	NewsOfRevokes               // caps/revoked.go: a kernel asks to be told of a revoke
+	StreamLoans                 // caps/readahead.go: a stream's bytes are lent to its reader
+	ReplyLoans                  // caps/reply.go: a reply is lent to the kernel that has just asked
+	Advances                    // caps/advance.go: a long stream is sent ahead of its reader
+	Lingering                   // caps/linger.go: a read from afar waits for more of a long stream
+	Lodging                     // caps/lodge.go: a file goes to the kernel that uses it most
+	FilesFollow                 // caps/follow.go: a file that one thread uses goes where that does
+	RoamingEpolls               // poll/roaming.go: a new epoll may move
+	RoamingMemfds               // caps/proxy.go: a new memfd may be lodged
+	Skimming                    // fs/stretch.go: a large file in memory is read from afar with no grant for each page
+	Scans                       // fs/scan.go: a kernel that walks a tree is granted a whole directory
+	Announcements               // fs/announce.go: a rare change of /tmp is told to its home at once
+	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
+	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
+
+	// The rules for cores. The files are package cores's, unless they say otherwise.
+
+	Turns            // turns.go: a long computation claims a turn
+	OldestFirst      // turns.go: bulky computations queue
+	FreshFirst       // turns.go: one that has just begun goes first
+	Restraint        // restraint.go: there are fewer turns while kernels are behind
+	BoundTurns       // binding.go: a turn has a core of its own
+	Rushing          // replays.go: a replay takes a higher priority
+	BoundLoops       // manners.go: on a full host a paced loop keeps to a few cores
+	LoopsFollowTurns // manners.go: such a loop goes to its turn's core
+	NicerLoops       // manners.go: a paced instance gives way to the keepers
+	Slack            // slack.go: a paced kernel lets its timers and mail gather
+	Hurrying         // slack.go: urgent mail ends that
+	Gaps             // pace.go: a kernel that hears from many sides leaves a gap between its windows
+	Humility         // ration.go: a computation gives way to paced work
+	Ration           // ration.go: but not for a part of the time
+	ShortSlices      // replica/engine.go: a kernel whose pages others ask for looks at its mail more often
+
+	count
+)
+
+var names = [count]string{
+	QuickPaths:       "quick-paths",
+	HandOvers:        "hand-overs",
+	Pairs:            "pairs",
+	Consignments:     "consignments",
+	Offers:           "offers",
+	Runs:             "runs",
+	Habits:           "habits",
+	Releases:         "releases",
+	RangeLoans:       "range-loans",
+	LastingLoans:     "lasting-loans",
+	Reserves:         "reserves",
+	Vacancies:        "vacancies",
+	RemoteAtomics:    "remote-atomics",
+	Elisions:         "elisions",
+	Intents:          "intents",
+	ExcusedCloses:    "excused-closes",
+	Blocks:           "blocks",
+	BriefBlocks:      "brief-blocks",
+	NewsOfRevokes:    "news-of-revokes",
+	StreamLoans:      "stream-loans",
+	ReplyLoans:       "reply-loans",
+	Advances:         "advances",
+	Lingering:        "lingering",
+	Lodging:          "lodging",
+	FilesFollow:      "files-follow",
+	RoamingEpolls:    "roaming-epolls",
+	RoamingMemfds:    "roaming-memfds",
+	Skimming:         "skimming",
+	Scans:            "scans",
+	Announcements:    "announcements",
+	NameLoans:        "name-loans",
+	PrefixLoans:      "prefix-loans",
+	Turns:            "turns",
+	OldestFirst:      "oldest-first",
+	FreshFirst:       "fresh-first",
+	Restraint:        "restraint",
+	BoundTurns:       "bound-turns",
+	Rushing:          "rushing",
+	BoundLoops:       "bound-loops",
+	LoopsFollowTurns: "loops-follow-turns",
+	NicerLoops:       "nicer-loops",
+	Slack:            "slack",
+	Hurrying:         "hurrying",
+	Gaps:             "gaps",
+	Humility:         "humility",
+	Ration:           "ration",
+	ShortSlices:      "short-slices",
+}
