@@ -10,7 +10,8 @@ import (
 // A chip keeps its switches for life, since its logs would not replay with others.
 func TestAChipKeepsItsSwitches(t *testing.T) {
 	t.Parallel()
-	chip := upWith(t, rookery(t), "--kernels", "3", "--without", "quick-paths")
+	debian(t)
+	chip := upWith(t, rookery(t), "--image", imageName, "--kernels", "3", "--without", "quick-paths")
 	compute := func(when string) {
 		run(t, chip.Command(within(t, 1), rig.Job{Args: []string{"/bin/sh", "-c", "i=0; while [ $i -lt 20000 ]; do i=$((i+1)); done"}}))
 		if uses := status(t, chip).Uses; uses["quick-paths"] != 0 || uses["turns"] == 0 {

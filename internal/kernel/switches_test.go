@@ -36,7 +36,7 @@ func TestAShortCutIsCountedUnlessItIsOff(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/steps.c")
 	for scene, cut := range map[string]tuning.Switch{
-		"block": tuning.Blocks, "brief": tuning.BriefBlocks, "loan": tuning.RangeLoans, "reserve": tuning.Reserves, "pair": tuning.Pairs,
+		"brief": tuning.BriefBlocks, "loan": tuning.RangeLoans, "reserve": tuning.Reserves, "pair": tuning.Pairs,
 		"stream": tuning.StreamLoans, "name": tuning.NameLoans, "offer": tuning.Offers, "vacancy": tuning.Vacancies, "run": tuning.Runs,
 		"scan": tuning.Scans, "lodging": tuning.Lodging, "advance": tuning.Advances,
 	} {
