@@ -7,8 +7,8 @@ No confirmed write was lost. Eleven faults were found: four are mended, three ar
 | fault | in 0.3.0 | outcome |
 |---|---|---|
 | The recipe for a build in a volume copies with `cp -Ru`, which dates every file anew in no order. Stale objects of a local build then pass for up to date: 6 and 7 of 9 were old, with status 0. A new mode is not copied | no recipe | Mended: the recipe copies oldest first |
-| `cp JOB:. saved` from an absent folder gives bytes that the host has replaced, and lacks its new file, with status 0 and no word | also | **Open.** The manual says whose view it is, and the command should too |
-| Ctrl-C or `--timeout` of `exec --in` on an absent folder says that the chip does not answer. After Ctrl-C the visitor stays in `jobs`, with no process. The words are the same for a job whose server is stopped, and a shell on a terminal loses its client | only the latter | **Open** |
+| `cp JOB:. saved` from an absent folder gives bytes that the host has replaced, and lacks its new file, with status 0 and no word | also | [Mended](bugs/waiting-for-an-absent-folder.md) |
+| Ctrl-C or `--timeout` of `exec --in` on an absent folder says that the chip does not answer. After Ctrl-C the visitor stays in `jobs`, with no process. The words are the same for a job whose server is stopped, and a shell on a terminal loses its client | only the latter | [Mended](bugs/waiting-for-an-absent-folder.md) |
 | With a stopped server, `jobs` shows `blocked` after 17 s, where the manual said two | not within 60 s | The manual has the figure |
 | A process that a job leaves goes on writing the client's folder after the job was collected, and the background server stays. The manual denied both | with `--state` only | It is meant, and `TestAProcessThatOutlivesItsJobKeepsItsFolder` wants it. The manual is corrected |
 | `truncate` of `/proc/self/fd/N` gives `EINVAL` for a removed file, if N was itself opened through `/proc` for reading | also | Mended: only what `cap_derive` has made limits a call by its path. `O_TRUNC` and `execve` had the same fault. `Guests/edges/calls_by_the_path_of_a_reopened_descriptor` |

@@ -69,7 +69,7 @@ func TestWhatWaitsForAFolderCanBeKilled(t *testing.T) {
 		"a visitor": func(t *testing.T, m *machine) {
 			job := m.leave(t, t.TempDir(), ":", "ls")
 			job.run()
-			begin(t, m.client(t, false, "exec", "--in", m.listing(job.shell).ID.String(), "--timeout", "1s", "ls")).ends(124)
+			begin(t, m.client(t, false, "exec", "--in", m.listing(job.shell).ID.String(), "--timeout", "1s", "ls")).ends(124, "folder")
 			job.collect(0)
 		},
 	})(t, remoteMachine(t))

@@ -92,6 +92,12 @@ A job's PATH is from /job unless it begins with a slash. Write ./ before a name 
 		if err := backup.CheckCopy(ctx, c, id, inJob, toJob != ""); err != nil {
 			return err
 		}
+		var notes []string
+		defer func() { // once the sign of progress has gone
+			for _, note := range notes {
+				say("%s", note)
+			}
+		}()
 		defer showProgress("copying " + from)()
 		interrupted, stop := signal.NotifyContext(cmd.Context(), append(unlessIgnored(syscall.SIGHUP, syscall.SIGINT), syscall.SIGTERM, syscall.SIGQUIT)...)
 		defer stop()
@@ -104,7 +110,7 @@ A job's PATH is from /job unless it begins with a slash. Write ./ before a name 
 			end(context.Cause(interrupted))
 			stop() // so that a second signal ends the command
 		})
-		err = backup.WithJobFiles(ctx, c, id, func(p *chipfiles.Proxy) error {
+		notes, err = backup.WithJobFiles(ctx, c, id, func(p *chipfiles.Proxy) error {
 			if fromJob != "" {
 				return p.CopyOut(ctx, from, to)
 			}

@@ -66,11 +66,19 @@ func (s *thisRelease) Exec(ctx context.Context, program string, kernel int, volu
 func bareImage(c *chip.Chip) (image.Hash, error) { return c.Store.Resolve("") }
 
 func runToSuccess(ctx context.Context, c *chip.Chip, job client.Job) error {
-	result, err := client.Run(ctx, c, job)
-	if err == nil && result.Status != 0 {
-		err = fmt.Errorf("status %d: %s", result.Status, strings.Join(result.Notes, "; "))
-	}
+	_, err := runForNotes(ctx, c, job)
 	return err
+}
+
+// runForNotes puts the notes of a job that fails in its error.
+func runForNotes(ctx context.Context, c *chip.Chip, job client.Job) ([]string, error) {
+	result, err := client.Run(ctx, c, job)
+	if err != nil {
+		return nil, err
+	} else if result.Status != 0 {
+		return nil, fmt.Errorf("status %d: %s", result.Status, strings.Join(result.Notes, "; "))
+	}
+	return result.Notes, nil
 }
 
 // UnusedJobID makes a new attachment, since a job's id comes from its own.

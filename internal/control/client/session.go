@@ -99,6 +99,8 @@ type session struct {
 	askedToEnd time.Time
 	insisted   bool
 	killedFor  syscall.Signal // in whose place SIGKILL was sent
+	// awaitsFolders is as the kernel has last told it.
+	awaitsFolders bool
 	// tiredBy is the last such signal that came while files did, and tired fires when those are to be given up.
 	tiredBy syscall.Signal
 	tired   <-chan time.Time
@@ -447,6 +449,8 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.callDescriptor(ctx, m)
 	case message.AwaitsMemory:
 		s.showWait(bool(m), "waiting for other jobs to give up memory")
+	case message.AwaitsFolders:
+		s.awaitsFolders = bool(m)
 	case message.Lingers:
 		s.showWait(true, "waiting for the processes that the job has left; Ctrl-C ends that")
 	case message.AwaitsHolders:

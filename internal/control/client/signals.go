@@ -88,7 +88,7 @@ func (s *session) silence() <-chan time.Time {
 // diagnosisWait is how much longer a user who is leaving is kept, to be told why the chip is silent.
 const diagnosisWait = 500 * time.Millisecond
 
-// leave gives up on a chip that is silent.
+// leave gives up on a chip that is silent, or on a folder that is.
 func (s *session) leave(ctx context.Context) {
 	switch {
 	case !s.overdue:
@@ -99,8 +99,11 @@ func (s *session) leave(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, diagnosisWait)
 	defer cancel()
+	why := "the chip does not answer"
 	if h := s.chip.Status(ctx).Holdup(s.job.Via); h.Holds() {
 		s.note("%v", h)
+	} else if s.awaitsFolders {
+		why = "the job waits for a folder that is out of reach"
 	}
-	s.note("the chip does not answer, and %s", cmp.Or(s.kept(), "the job ends with this command"))
+	s.note("%s, and %s", why, cmp.Or(s.kept(), "the job ends with this command"))
 }

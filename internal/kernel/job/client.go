@@ -23,7 +23,10 @@ type client struct {
 	request message.Attach
 	// stranger says that it did not start the job, and is here for the first time.
 	stranger bool
+	// wantsEnd says that it has sent a signal that asks for a job with folders to be over.
+	wantsEnd bool
 
+	toldOfFolders     bool
 	toldQueued        bool
 	toldLingers       bool
 	toldHolders       bool
@@ -111,7 +114,7 @@ func (c *client) Serve(t *node.Task) (any, error) {
 
 func (c *client) step(t *node.Task) error {
 	n, j := t.Node, c.job
-	switch {
+	switch c.tellOfFolders(n); {
 	case c.gone && !c.toldExit:
 		return c.peekRound.Wait()
 	case j.stage == launching:

@@ -111,6 +111,12 @@ type inputGate struct {
 
 // admit passes a message on to the job, at once or when the chip has caught up with the host.
 func (c *client) admit(n *node.Node, m any) {
+	if signal, is := m.(message.Signal); is && ending(signal) != 0 && len(c.job.folders) > 0 {
+		if c.wantsEnd = true; c.job.start.Emulated == nil { // or else it may begin with the signal ignored
+			c.job.launch.cutBy = ending(signal)
+		}
+		c.job.changed.WakeAll()
+	}
 	if isInput(m) {
 		if c.gate == nil && len(c.job.folders) > 0 && c.job.stage <= draining {
 			c.gate = &inputGate{client: c}
@@ -146,8 +152,22 @@ func (g *inputGate) Serve(t *node.Task) (any, error) {
 		}
 		g.release(t.Node, min(g.checking, len(g.held)))
 	}
-	g.client.gate = nil
+	if g.client.gate = nil; g.client.toldOfFolders {
+		g.client.job.changed.WakeAll()
+	}
 	return nil, nil
+}
+
+// tellOfFolders tells a client that wants the job over whether that waits for folders, lest it blame the chip.
+func (c *client) tellOfFolders(n *node.Node) {
+	j := c.job
+	if c.gone || c.toldExit || c.request.Peek || !c.greeted && c.peer != j.starter || !c.wantsEnd && !j.exited.TimedOut {
+		return
+	}
+	if waits := c.gate != nil || j.unsettled || j.stage == launching && len(j.folders) > 0; waits != c.toldOfFolders {
+		c.toldOfFolders = waits
+		n.TellClient(c.peer, message.AwaitsFolders(waits))
+	}
 }
 
 func (g *inputGate) release(n *node.Node, count int) {

@@ -196,6 +196,7 @@ func (j *job) watchClock(t *node.Task) {
 		_ = t.WakeAt(t.Node.Now() + min(left, machine.Never-t.Node.Now()))
 	} else {
 		j.timeOut(t.Node)
+		t.Wake() // a launch that waits for a folder must learn of it
 	}
 }
 

@@ -37,6 +37,7 @@ type launch struct {
 	untried   []string
 	spawn     proc.Spawn
 	refusal   *message.Refused // the best reason so far
+	cutBy     abi.Signal       // by which its user has asked for it to be over
 }
 
 // stepUnlessStopped is step, which it cuts short for a job that is stopped while it waits for a folder.
@@ -44,13 +45,15 @@ func (l *launch) stepUnlessStopped(t *node.Task, j *job) (*proc.Root, *message.R
 	root, refusal, err := l.step(t, j)
 	switch {
 	case err == node.ErrWait:
-		if j.stopping != nil && fs.WatchAwaited(t, j.folders) {
+		if (j.stopping != nil || l.cutBy != 0) && fs.WatchAwaited(t, j.folders) {
 			t.Kill()
 		}
 	case t.Killed() && root == nil:
 		refusal = &message.Refused{Status: message.Failure, Reason: "the job was stopped while it waited for the server of a folder"}
 		if j.exited.TimedOut {
 			refusal.Status = message.TimedOut
+		} else if l.cutBy != 0 {
+			refusal.Status = 128 + int(l.cutBy)
 		}
 		fallthrough
 	default:

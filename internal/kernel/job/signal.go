@@ -39,11 +39,11 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 		return nil, j.changed.Wait(t)
 	}
 	if j.stage == running || s.ask.Begun() {
-		if !j.interrupted && s.ending() != 0 {
+		if !j.interrupted && ending(s.Signal) != 0 {
 			j.interrupted = true
 			j.changed.WakeAll()
 		}
-		j.terminated = j.terminated || s.ending() == abi.SIGTERM && !s.Group
+		j.terminated = j.terminated || ending(s.Signal) == abi.SIGTERM && !s.Group
 		send := proc.Kill
 		if s.Group {
 			send = proc.SignalGroup
@@ -65,7 +65,7 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 		s.Insistent = now.Busy > 0 && (before.Threads < 0 || now.Instructions == before.Instructions)
 		s.lookout.rest(t.Node)
 	}
-	if signal := s.ending(); j.stage == draining && signal != 0 && !s.ask.Begun() {
+	if signal := ending(s.Signal); j.stage == draining && signal != 0 && !s.ask.Begun() {
 		j.lingering.cutBy = signal
 		return nil, j.changed.Wait(t)
 	}
@@ -84,7 +84,7 @@ func (s *signalling) continueStopped(t *node.Task) error {
 }
 
 // ending is the signal, if it is one by which a user asks for a job to be over. Number 0 follows a Ctrl-C on a terminal.
-func (s *signalling) ending() abi.Signal {
+func ending(s message.Signal) abi.Signal {
 	switch signal := abi.Signal(s.Number); signal {
 	case 0:
 		return abi.SIGINT
@@ -108,7 +108,7 @@ func (j *job) stop(n *node.Node, grace int64) {
 	if j.stopping == nil && j.stage <= draining {
 		j.stopping = &stop{job: j, grace: grace}
 		n.Spawn(j.stopping)
-		if j.stage == draining {
+		if j.changed.WakeAll(); j.stage == draining {
 			j.cutShort(abi.SIGKILL)
 		}
 	}

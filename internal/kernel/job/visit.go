@@ -81,7 +81,7 @@ func (l *launch) catchUp(t *node.Task, j *job) error {
 	}
 	away, err := fs.CheckVisited(t, &l.folder, j.folders, true)
 	if l.caughtUp = err == nil; away != nil {
-		j.notes.addOnce("the job's folders are out of reach, so this had only what the chip has of them, and could not change them")
+		j.notes.addOnce("the job's folders are out of reach, so this could not change them, and had them only as the chip last saw them: their host may have newer files, and more")
 		j.view = fs.WithOffline(j.view, away)
 		j.folders = slices.DeleteFunc(slices.Clone(j.folders), func(v fs.Volume) bool { return slices.Contains(away, v) })
 	}

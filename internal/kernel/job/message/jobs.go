@@ -9,6 +9,7 @@ import (
 
 func init() {
 	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}, AwaitsMemory(false), Lingers{}, AwaitsHolders{})
+	codec.Register(AwaitsFolders(false))
 }
 
 // What a kernel keeps for clients that are not there. At a bound the writer waits, or the new job is refused.
@@ -137,6 +138,9 @@ type AwaitsMemory bool
 
 // Lingers tells a client that its job has waited for some seconds for the processes that the first has left.
 type Lingers struct{}
+
+// AwaitsFolders tells a client that wants its job over whether that waits for the servers of the job's folders.
+type AwaitsFolders bool
 
 // AwaitsHolders tells a client, once, that its job has waited long for the processes that hold its output, and goes on waiting.
 type AwaitsHolders struct {
