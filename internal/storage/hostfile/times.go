@@ -49,11 +49,7 @@ func MountOf(dir int, name string) uint64 {
 
 // ChangesWillShow reports whether it is certain that from now on a file's bytes cannot change unless its ctime
 // does. The file is open for reading, on a file system that KeepsTimes.
-func ChangesWillShow(fd int) bool {
-	writers := Lease(fd)
-	_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK) // which fails if there is none
-	return writers.AllowWatch(fd)
-}
+func ChangesWillShow(fd int) bool { return AskWriters(fd).AllowWatch(fd) }
 
 // WriteBack cleans a file's pages, so that the next store to each is a first one again. It asks for the file's
 // extents, since overlayfs does not pass sync_file_range on, fsync would also wait for the disk's cache, and this

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +14,7 @@ import (
 type Writers uint8
 
 const (
-	// CannotTell is the answer for another user's file, and where another machine could be the writer.
+	// CannotTell is the answer where no lease is to be had, as of another user's file, and where another machine could be the writer.
 	CannotTell Writers = iota
 	// SomeWriter and NoWriter are certain.
 	SomeWriter
@@ -24,7 +25,52 @@ const (
 
 // Lease asks for a read lease on a file that is open for reading, which Linux refuses while it has a writer. If there
 // is none, the lease lasts until the file is closed. Meanwhile a writer has to wait, and this process gets SIGIO.
-func Lease(fd int) Writers {
+func Lease(fd int) Writers { return writersBy(takeLease, fd) }
+
+// AskWriters is Lease, but leaves none, and disturbs no writer where Linux lets this process use fanotify.
+// Elsewhere it has a lease for an instant, in which an open for writing that will not wait fails with EAGAIN.
+func AskWriters(fd int) Writers {
+	return writersBy(func(fd int) error {
+		if err := tryMark(fd); err == nil || err == unix.EAGAIN {
+			return err
+		}
+		defer unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK) // which fails if there is none
+		return takeLease(fd)
+	}, fd)
+}
+
+func takeLease(fd int) error {
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
+	return err
+}
+
+var (
+	// markGroup is of the kind that needs no privilege. It gets no events.
+	markGroup = sync.OnceValues(func() (int, error) { return unix.FanotifyInit(unix.FAN_REPORT_FID|unix.FAN_CLOEXEC, unix.O_RDONLY) })
+	marking   sync.Mutex
+)
+
+// tryMark fails with EAGAIN if a file has a writer. Linux then drops a mark that would last only until the next write, and says
+// nothing. But it cannot remove that one.
+func tryMark(fd int) error {
+	group, err := markGroup()
+	if err != nil {
+		return err
+	}
+	marking.Lock()
+	defer marking.Unlock()
+	if err := unix.FanotifyMark(group, unix.FAN_MARK_ADD|unix.FAN_MARK_IGNORED_MASK, unix.FAN_OPEN, fd, ""); err != nil {
+		return err
+	}
+	err = unix.FanotifyMark(group, unix.FAN_MARK_REMOVE|unix.FAN_MARK_IGNORED_MASK, unix.FAN_OPEN, fd, "")
+	if err == unix.ENOENT {
+		return unix.EAGAIN
+	}
+	return err
+}
+
+// writersBy interprets a call that fails with EAGAIN if a file has a writer.
+func writersBy(try func(fd int) error, fd int) Writers {
 	var system unix.Statfs_t
 	if unix.Fstatfs(fd, &system) != nil {
 		return CannotTell
@@ -33,7 +79,7 @@ func Lease(fd int) Writers {
 	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
 		return CannotTell // they refuse for other reasons too
 	}
-	switch _, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK); {
+	switch err := try(fd); {
 	case err == unix.EAGAIN:
 		return SomeWriter
 	case err != nil || !IsLocal(&system):
