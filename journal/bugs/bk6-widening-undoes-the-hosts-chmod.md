@@ -1,17 +1,20 @@
-# bk6: the widening of a directory can undo the host's `chmod` (open)
+# bk6: the widening of a directory could undo the host's `chmod`
 
-**Found by** a model that tried to break the fixes of live folders, before their release. It came with the fix of [ax2](ax2-tar-cannot-unpack-a-read-only-tree.md), which stays, since that bug was worse.
+**Found by** a model that tried to break the fixes of live folders, before their release. It came with the fix of [ax2](ax2-tar-cannot-unpack-a-read-only-tree.md).
 
-**Shows** For a user who is not root, a job changes names without rest in a directory that it has made with mode 555. Of the host's 1,000 calls of `chmod` on it, 120 and 105 were undone.
+**Showed** For a user who is not root, a job changed names without rest in a directory that it had made with mode 555. Of the host's 1,000 calls of `chmod` on it, 120 and 105 were undone.
 
-**Cause** The server put back the whole mode that it had found before its call.
+**Cause** The server widened the mode for its call, and put back the one that it had found.
 
-**Partial fix** It looks again after the call, and takes away only the bits that it added. In one run, 11 of 1,000 were still undone.
+**Failed attempt** To look again after the call, and take away only the bits that were added. 11 of 1,000 were still undone: Linux has no call that changes one bit of a mode.
 
-**Left** Linux has no call that changes one bit of a mode, so a `chmod` between the server's look and its own is lost. So is the host's grant of the very bit that was added.
+**Fix** No mode is touched. The deputy that makes the call first enters a user namespace of its own, where it passes the modes of the user's own files (`override.go`).
+Only the deputy does, so the server still sees every id and group as it is. It does so only if each read-only directory of the change is one that the job may fill.
+Where that cannot be, a change of names fails with `EACCES`, and the command says why. The same deputy opens a file that a job has open and whose mode forbids that, and sets its extended attributes.
 
-**Not tried** A process in a user namespace of its own would need no widening, but not every host allows one.
+**Left** Some hosts allow no user namespace, a user can map no group but the effective one, and only x86-64 has a deputy. There an open file is still widened, though never a directory for its names.
+git writes each object through a file of mode 444, so a refusal would break it in most containers. A descriptor from the file's making would not outlast its server, and after that Linux has no way to write the file but `chmod`.
 
-**Tests** `TestAWideningKeepsTheHostsChangeOfOtherBits`, and `test/open/bk6-widening-undoes-the-hosts-chmod` for the rest.
+**Tests** `TestAJobThatFillsADirectoryLeavesItsModeToTheHost`, `TestOnlyWhatIsFilledIsOverridden`, `TestWithNoUserNamespaceAReadOnlyDirectoryIsRefusedAndAnOpenFileIsWritten`.
 
-**Cost** One more `statx` for each widening.
+**Cost** A process and a namespace for each such call, in the place of two calls of `chmod`. That was not measured.

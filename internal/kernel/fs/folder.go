@@ -120,6 +120,8 @@ type folder struct {
 	followed map[node.Name]bool
 	// writers are the kernels that may have changes to flush, each with the serial of its enrolment.
 	writers map[node.ID]uint64
+	// busy are the programs that its server has been told are open for writing.
+	busy []node.Name
 	// written are the files whose bytes have been flushed since the folder was last idle.
 	written []node.Name
 	// resending counts the files that are being flushed anew because the server has asked for that, and resent is the last change of those that have been.

@@ -311,6 +311,9 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 			g.report(b.mount, b.problem, "")
 		}
 		f.absence.lost, f.absence.kinLocks, f.absence.adrift = nil, nil, nil
+		for _, program := range f.busy { // which this server holds by now
+			g.recordWriting(n, f, program, foldermsg.BeginsWriting)
+		}
 		if f.absence.kept {
 			f.absence.kept = false
 			g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Hold{Question: number, Relocked: true} })

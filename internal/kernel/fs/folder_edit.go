@@ -187,7 +187,7 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 	in.Unfetched = in.Unfetched && in.Size > 0
 	in.live.neverFetched = in.live.neverFetched && in.Unfetched
 	if in.Mode&0o777 != was.Mode&0o777 {
-		in.Denied = v.deniedBy(in.Mode)
+		in.Denied, in.live.filler = v.deniedBy(in.Mode), v.fillerOf(in.Mode)
 	}
 	if in.directory != nil && in.Denied&^was.Denied&abi.X_OK != 0 {
 		gatewayPart.Of(t.Node).shut(t.Node, r.File.Inode)
@@ -198,6 +198,7 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 		t.Node.Tell(v.Anchor, noteOwner{v.Mount})
 	}
 	if in.live.kept {
+		in.noteWriting(t.Node, r.File, r.Edit)
 		changed := in.dirtOf(r.Edit, &was)
 		if patches {
 			changed = in.patchOf(r.Edit, changed)

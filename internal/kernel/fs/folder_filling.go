@@ -6,12 +6,12 @@ import (
 )
 
 // A job may be root on the chip while its folder's user is not. For any other user, tar, cp and rsync keep what they make writable
-// until they have filled it. For root they make it read-only from the start. So the job that has made a file so may change its
-// names and its extended attributes whatever its mode, which the server widens for each change. The user could do the same.
+// until they have filled it. For root they make it read-only first. So the job that has itself made a file read-only may
+// change its names and its extended attributes, as root may on Linux. What anybody else has made read-only stays protected.
 //
 // A caller that is not root has been refused before it comes to this.
 
-// fillerOf is the filler of a new file.
+// fillerOf is the filler of a file that is given a mode.
 func (v *Volume) fillerOf(mode uint32) uint32 {
 	if v.deniedBy(mode)&abi.W_OK == 0 {
 		return 0
@@ -23,10 +23,8 @@ func (in *inode) isFilledBy(v *Volume) bool {
 	return in.live.filler != 0 && in.live.filler == v.Mount && in.Mode&0o200 == 0 && !in.ReadOnly && !in.Foreign
 }
 
-// filledMode is the Fills of a Target in a directory. The jobs of a sparse folder have their user's own ids.
-func (f *folder) filledMode(n *node.Node, dir Ref) uint32 {
-	if in := part.Of(n).inodes.Look(dir.Inode); in != nil && !f.name.Sparse && in.isFilledBy(&dir.Volume) {
-		return in.Mode
-	}
-	return 0
+// isFilled is the Fills of a Target in a directory. The jobs of a sparse folder have their user's own ids.
+func (f *folder) isFilled(n *node.Node, dir Ref) bool {
+	in := part.Of(n).inodes.Look(dir.Inode)
+	return in != nil && !f.name.Sparse && in.isFilledBy(&dir.Volume)
 }

@@ -521,5 +521,5 @@ func (f *regular) closeLive(t *node.Task, c *caps.Call) error {
 		}
 		f.flush = new(node.Ask)
 	}
-	return f.flush.Do(t, f.opened.Inode.Home, &flushFile{File: f.opened.Inode})
+	return f.flush.Do(t, f.opened.Inode.Home, &flushClosed{File: f.opened.Ref})
 }

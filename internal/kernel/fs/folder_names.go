@@ -126,7 +126,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		} else if err != nil {
 			return err
 		}
-		target.Fills = f.filledMode(n, Ref{c.volume, c.names[i].Dir})
+		target.Fills = f.isFilled(n, Ref{c.volume, c.names[i].Dir})
 	}
 	entry.message.Awaited, entry.message.Stake = true, c.stake()
 	if c.op == foldermsg.Create {

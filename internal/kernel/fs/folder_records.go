@@ -365,8 +365,10 @@ type liveInode struct {
 	neverFetched bool
 	// restless is as in folder_restless.go.
 	restless bool
-	// filler is the mount that has made it read-only from the start, or 0: see folder_filling.go.
+	// filler is the mount that has made it read-only, or 0: see folder_filling.go.
 	filler uint32
+	// busyIn are the folders that have been told that it is open for writing: see folder_writing.go.
+	busyIn []uint32
 	// gaps are those of its Content.
 	gaps foldermsg.Gaps
 	// flushes counts those that it has sent, and fetching the calls that wait for its bytes.

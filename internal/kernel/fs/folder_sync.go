@@ -78,6 +78,8 @@ func (c *Context) WritableFolders() (volumes []Volume) {
 type gathering struct {
 	begun bool
 	round node.Round
+	// closes asks the homes of the folder's busy programs whether those still are.
+	closes node.Round
 	// through is the last change once that is done.
 	through uint64
 	lead    node.LeadWait
@@ -91,6 +93,14 @@ func (a *gathering) step(t *node.Task, f *folder) error {
 		}
 	}
 	if err := a.round.Wait(); err != nil {
+		return err
+	}
+	if a.closes.Len() == 0 && a.through == 0 {
+		for _, file := range f.busy {
+			a.closes.Ask(t, file.Home, &endWriting{File: Ref{f.volume(), file}})
+		}
+	}
+	if err := a.closes.Wait(); err != nil {
 		return err
 	}
 	// The guests' clock may be ahead. What the host does on hearing of the changes must not be dated before them.

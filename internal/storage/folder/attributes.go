@@ -168,9 +168,11 @@ func (s *server) probeMode(ctx context.Context, m foldermsg.ProbeMode) error {
 
 func (a *attempt) setAttributes(f file, sets foldermsg.Attributes) error {
 	if sets&foldermsg.SetsXattrs != 0 { // first, since it takes the right to write
-		err := a.setXattrs(f)
-		if err == unix.EACCES && canWiden(f.status) { // the chip has checked the job's call
-			err = widened([]file{f}, 0o600, func() error { return a.setXattrs(f) })
+		err := a.setXattrs(plainCall, f)
+		if err == unix.EACCES && a.systems.canOverride(f.status) { // the chip has checked the job's call
+			err = a.setXattrs(overridingCall, f)
+		} else if err == unix.EACCES && canWiden(f.status) {
+			err = widened(f, func() error { return a.setXattrs(plainCall, f) })
 		}
 		if err == unix.EOPNOTSUPP {
 			a.result.Note = fmt.Sprintf("the extended attributes of %s were not set, since its file system has none", a.hostPath(a.File.Path))
@@ -233,7 +235,7 @@ func timespec(ns, beyond int64) unix.Timespec {
 	return unix.Timespec{Sec: t.Sec, Nsec: t.Nsec}
 }
 
-func (a *attempt) setXattrs(f file) error {
+func (a *attempt) setXattrs(call caller, f file) error {
 	if !f.isRegular() && !f.isDir() {
 		return unix.EOPNOTSUPP
 	}
@@ -251,7 +253,7 @@ func (a *attempt) setXattrs(f file) error {
 		if _, stays := wanted[name]; stays {
 			continue
 		}
-		err := retry(func() error { return unix.Removexattr(pathOf(f.fd), name) })
+		_, err := call(unix.SYS_REMOVEXATTR, pathOf(f.fd), name)
 		if err != nil && err != unix.ENODATA {
 			return err
 		}
@@ -261,7 +263,7 @@ func (a *attempt) setXattrs(f file) error {
 		if old, there := had[name]; there && old == value || !strings.HasPrefix(name, "user.") {
 			continue
 		}
-		if err := retry(func() error { return unix.Setxattr(pathOf(f.fd), name, []byte(value), 0) }); err != nil {
+		if _, err := call(unix.SYS_SETXATTR, pathOf(f.fd), name, []byte(value), len(value), 0); err != nil {
 			return err
 		}
 	}

@@ -25,8 +25,8 @@ type attempt struct {
 	blind bool
 	// unmade says that this server has seen the name as it was before the change, so no earlier one has changed it.
 	unmade bool
-	// filled are the directories whose modes its call widens.
-	filled []file
+	// overrides says that its call must get past the mode of a directory: see override.go.
+	overrides bool
 
 	// These are for a change of bytes. shared says that a program on the host writes the file too.
 	view   *view // or nil
@@ -94,6 +94,8 @@ func (a *attempt) carryOut() error {
 		a.result = foldermsg.Result{Number: a.Number, Errno: errnoOf(err)}
 		if why, refused := errors.AsType[refusal](err); refused {
 			a.result.Note = fmt.Sprintf("the job may not change %s: it %s", a.hostPaths(), why)
+		} else if a.overrides && errors.Is(err, unix.EACCES) {
+			a.result.Note = fmt.Sprintf("the job cannot change %s: %v", a.hostPaths(), errBound)
 		}
 	case err != nil:
 		if lost := a.rescue(err); lost != nil {
@@ -116,6 +118,11 @@ func (a *attempt) carryOut() error {
 
 func (a *attempt) make() error {
 	if a.Op == foldermsg.Skip {
+		if a.Writing == foldermsg.BeginsWriting {
+			a.beginWriting(a.Program)
+		} else if a.Writing == foldermsg.EndsWriting {
+			a.endWriting(a.Program)
+		}
 		return nil
 	}
 	if a.Afresh {

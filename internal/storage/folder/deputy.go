@@ -20,6 +20,8 @@ func failureOf(_ int, err error) error { return err }
 type step struct {
 	number uintptr
 	args   [5]uintptr
+	// first, unless it is nil, is an earlier step's result, which stands in the place of the first argument.
+	first *int64
 	// vital says that no other follows if it fails.
 	vital bool
 	// result is as Linux returns it, so an error is negative.
@@ -60,6 +62,9 @@ func (s *step) outcome() (int, error) {
 // runHere does in this process what a deputy would.
 func runHere(steps ...*step) {
 	for _, s := range steps {
+		if s.first != nil {
+			s.args[0] = uintptr(*s.first)
+		}
 		result, _, errno := unix.Syscall6(s.number, s.args[0], s.args[1], s.args[2], s.args[3], s.args[4], 0)
 		if s.result = int64(result); errno != 0 {
 			if s.result = -int64(errno); s.vital {

@@ -24,8 +24,14 @@ next:
 	TESTQ BX, BX
 	JEQ end
 	ADDQ $8, R12
-	MOVQ step_number(BX), AX
 	MOVQ (step_args+0)(BX), DI
+	MOVQ step_first(BX), AX
+	TESTQ AX, AX
+	JEQ call
+	MOVQ (AX), DI
+
+call:
+	MOVQ step_number(BX), AX
 	MOVQ (step_args+8)(BX), SI
 	MOVQ (step_args+16)(BX), DX
 	MOVQ (step_args+24)(BX), R10

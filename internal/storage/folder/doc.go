@@ -3,10 +3,10 @@
 // A Pool has one server for each folder (pool.go). A server is one goroutine, which takes the chip's messages in order (server.go).
 //
 //	what the chip is told   listing.go, notices.go, watch.go, fetch.go, programs.go
-//	what it changes         change.go, names.go, bytes.go, attributes.go
+//	what it changes         change.go, names.go, bytes.go, attributes.go, override.go
 //	when that goes wrong    conflict.go, refuge.go
 //	exactly once            ledger.go, sync.go, replay.go
-//	descriptors             budget.go, held.go, follow.go
+//	descriptors             budget.go, held.go, follow.go, writing.go
 //	locks and times         locks.go, clock.go
 //
 // Three rules hold everywhere:

@@ -63,15 +63,20 @@ func (h *handles) checkRoom() error {
 }
 
 func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
+	var writer *programWriter
+	if old := h.open[handle]; old != nil && old.id == f.id {
+		writer, old.writer = old.writer, nil
+	}
 	h.release(handle)
 	if h.open == nil {
 		h.open, h.mapped = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}
 	}
 	fd, kept := forOpens.forJobs(len(h.open)).duplicate(f.fd)
 	if !kept {
+		writer.close()
 		return unix.ENFILE
 	}
-	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped}
+	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped, writer: writer}
 	if mapped {
 		h.mapped[f.id]++
 	}
@@ -84,6 +89,7 @@ func (h *handles) release(handle foldermsg.Handle) {
 		return
 	}
 	closeTaken(f.fd)
+	f.writer.close()
 	delete(h.open, handle)
 	if !f.mapped {
 		return

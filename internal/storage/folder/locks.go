@@ -20,8 +20,7 @@ type lockedFile struct {
 	ranges          []foldermsg.Range
 	name            event // where it was found
 	writable        bool  // ranged is open for writing
-	// shared says that a program on the host writes it too, and written that the chip has written it under these locks.
-	shared, written bool
+	rivalry
 	// inherited says that it is from an earlier term, and the chip has not named it since. The last change of its locks may be missing above.
 	inherited bool
 	taken     int    // of the budget
@@ -118,7 +117,7 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 	}
 	l.name = name
 	if needsRanged && err == nil {
-		l.shared = f.isRegular() && hasOtherWriter(f)
+		l.shared = f.isRegular() && s.mayBeShared(m.File.Handle, f)
 		err = l.openRanged(f, writes)
 	}
 	return name, err

@@ -42,11 +42,7 @@ func (a *attempt) changeNames() error {
 		}
 		defer to.close()
 	}
-	if err := cmp.Or(a.noteFilled(a.File, from.dir), a.noteFilled(a.To, to.dir)); err != nil {
-		return err
-	}
-	defer func() { a.filled = nil }() // they are about to be closed
-	a.intent.Found = a.stateOf(from.found)
+	a.intent.Found, a.overrides = a.stateOf(from.found), a.needsOverride(from, to)
 	switch a.Op {
 	case foldermsg.Create:
 		err = a.create(from)

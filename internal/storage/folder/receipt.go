@@ -34,19 +34,10 @@ func (a *attempt) recordCall() error {
 }
 
 // call is the caller for the call that makes a change. Only one may succeed after each record.
-func (a *attempt) call(number uintptr, args ...any) (result int, err error) {
-	if a.filled == nil {
-		return a.callAsRecorded(number, args...)
-	}
-	err = widened(a.filled, unix.S_IWUSR, func() (err error) {
-		result, err = a.callAsRecorded(number, args...)
-		return err
-	})
-	return result, err
-}
-
-func (a *attempt) callAsRecorded(number uintptr, args ...any) (int, error) {
-	if a.intent.Witness != byReceipt {
+func (a *attempt) call(number uintptr, args ...any) (int, error) {
+	if a.intent.Witness != byReceipt && a.overrides {
+		return overridingCall(number, args...)
+	} else if a.intent.Witness != byReceipt {
 		return plainCall(number, args...)
 	}
 	var pins runtime.Pinner
@@ -56,7 +47,12 @@ func (a *attempt) callAsRecorded(number uintptr, args ...any) (int, error) {
 	return retryFor(func() (int, error) {
 		announce, call := newStep(&pins, unix.SYS_PWRITE64, term, begun, len(begun), receiptAt), newStep(&pins, number, args...)
 		announce.vital = true
-		runByDeputy(announce, call, newStep(&pins, unix.SYS_PWRITE64, term, &call.result, 8, resultAt))
+		steps := []*step{announce, call, newStep(&pins, unix.SYS_PWRITE64, term, &call.result, 8, resultAt)}
+		if !a.overrides {
+			runByDeputy(steps...)
+		} else if err := runOverriding(steps...); err != nil {
+			return 0, err
+		}
 		if _, err := announce.outcome(); err != nil {
 			return 0, a.ledger.fail(err)
 		}

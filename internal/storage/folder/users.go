@@ -65,6 +65,7 @@ func (s *server) holdRemoved(ctx context.Context) error {
 
 // usersOf tells who else has a regular file open. Unless it is thorough, it neither waits nor searches, and more often cannot tell.
 func (s *server) usersOf(handle foldermsg.Handle, f file, thorough bool) foldermsg.Users {
+	s.endWriting(handle) // with no name it cannot be run
 	var own []*os.File
 	if l := s.locks[handle]; l != nil {
 		own = slices.DeleteFunc([]*os.File{l.flocked, l.ranged}, func(open *os.File) bool { return open == nil })

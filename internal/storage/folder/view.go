@@ -213,18 +213,47 @@ func hasOtherWriter(f file) bool {
 		return false
 	}
 	defer r.Close()
-	return hostfile.Lease(int(r.Fd())) == hostfile.SomeWriter
+	return hostfile.AskWriters(int(r.Fd())) == hostfile.SomeWriter
 }
 
-// isShared is hasOtherWriter, also for a file that the server has open for its locks, of which Linux can no longer tell.
+// A rivalry is what is known of a file's other writers while the server has it open for writing itself, and Linux can no longer tell.
+// Whoever opens it after that moves its times with the first write or store.
+type rivalry struct {
+	// shared says that a program on the host had it open for writing before, or has written it since. written says that a job has.
+	shared, written bool
+	// found is the version that it had then, or zero.
+	found foldermsg.Version
+}
+
+// isShared is hasOtherWriter, also for such a file.
 func (a *attempt) isShared(f file) bool {
-	l := a.locks[a.File.Handle]
-	if l == nil || !l.writable {
+	r := a.rivalryOf(a.File.Handle, f)
+	if r == nil {
 		return hasOtherWriter(f)
 	}
-	if left, written := a.ledger.left[a.File.Handle]; written && l.written && !sameWrites(left.Version, f.version) {
-		l.shared = true
+	if left, written := a.ledger.left[a.File.Handle]; r.written {
+		r.shared = r.shared || written && !sameWrites(left.Version, f.version)
+	} else if r.found != (foldermsg.Version{}) {
+		r.shared = r.shared || !sameWrites(r.found, f.version) && !sameWrites(left.Version, f.version)
 	}
-	l.written = true
-	return l.shared
+	r.written = true
+	return r.shared
+}
+
+// rivalryOf is nil unless the server has a file open for writing, for its locks or as a program.
+func (s *server) rivalryOf(handle foldermsg.Handle, f file) *rivalry {
+	if held := s.handles.open[handle]; held != nil && held.writer != nil && held.id == f.id {
+		return &held.writer.rivalry
+	} else if l := s.locks[handle]; l != nil && l.writable {
+		return &l.rivalry
+	}
+	return nil
+}
+
+// mayBeShared is isShared for a file that is not being changed.
+func (s *server) mayBeShared(handle foldermsg.Handle, f file) bool {
+	if r := s.rivalryOf(handle, f); r != nil {
+		return r.shared
+	}
+	return hasOtherWriter(f)
 }

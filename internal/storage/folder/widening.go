@@ -3,7 +3,6 @@ package folder
 import (
 	"cmp"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,7 +11,8 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// To open or change a file whose mode forbids that, a server widens the mode for an instant.
+// A file that a job has open must be written whatever its mode is by now. Where no deputy can get past that (override.go),
+// Linux leaves one way: the server widens the mode for an instant. It never does so for a change of a directory's names.
 //
 // Invariant: no server of this process sees that mode, or sets another meanwhile.
 
@@ -21,11 +21,9 @@ var widenings struct {
 	turns        [64]sync.Mutex
 }
 
-func turnOf(st status) uint64 { return st.id.Inode % uint64(len(widenings.turns)) }
-
 // lockMode keeps other servers from widening a file's mode.
 func lockMode(st status) (unlock func()) {
-	turn := &widenings.turns[turnOf(st)]
+	turn := &widenings.turns[st.id.Inode%uint64(len(widenings.turns))]
 	turn.Lock()
 	return turn.Unlock
 }
@@ -49,11 +47,11 @@ func (f file) chmod(perm uint32) error {
 // reopenAsOwner opens a file whatever its mode, if that is the user's to change. The job's call to open has been checked
 // already, and the mode may have changed since: git writes its objects through files that it made read-only.
 func reopenAsOwner(f file, flags int) (*os.File, error) {
-	open, err := f.reopen(flags)
+	open, err := f.reopenOverriding(flags)
 	if err != unix.EACCES || f.uid != self().uid {
 		return open, err
 	}
-	err = widened([]file{f}, 0o600, func() (err error) {
+	err = widened(f, func() (err error) {
 		open, err = f.reopen(flags)
 		return err
 	})
@@ -64,31 +62,22 @@ func reopenAsOwner(f file, flags int) (*os.File, error) {
 	return open, nil
 }
 
-// widened makes a call while the modes of some files have some more bits. The call must not use statAt or chmod.
-func widened(files []file, bits uint32, call func() error) (err error) {
-	var turns []uint64
-	for _, f := range files {
-		turns = append(turns, turnOf(f.status))
-	}
-	slices.Sort(turns)
-	for _, turn := range slices.Compact(turns) {
-		widenings.turns[turn].Lock()
-		defer widenings.turns[turn].Unlock()
-	}
+// widened makes a call while a file's owner may read and write it. The call must not use statAt or chmod.
+func widened(f file, call func() error) error {
+	const bits = 0o600
+	defer lockMode(f.status)()
 	widenings.begun.Add(1)
 	defer widenings.ended.Add(1)
-	for _, f := range files {
-		now, failure := statx(f.fd, "")
-		if failure != nil {
-			return failure
-		} else if now.perm()&bits == bits {
-			continue
-		} else if f.chmodLocked(now.perm()|bits) != nil {
-			return unix.EACCES
-		}
-		defer func() { err = cmp.Or(f.narrowLocked(now.perm(), bits), err) }()
+	now, err := statx(f.fd, "")
+	if err != nil {
+		return err
+	} else if now.perm()&bits == bits {
+		return call()
+	} else if f.chmodLocked(now.perm()|bits) != nil {
+		return unix.EACCES
 	}
-	return call()
+	err = call()
+	return cmp.Or(f.narrowLocked(now.perm(), bits), err)
 }
 
 // narrowLocked takes away those of some bits that an old mode lacked. It looks again, since the host may have changed the others.
@@ -121,7 +110,7 @@ func (a *attempt) guardMode() error {
 	head := a.ledger.ledgerHead
 	if was := head.Narrow; was.Number == a.Number && was.File == f.id && f.perm() == was.Perm|0o600 {
 		return f.chmod(was.Perm)
-	} else if f.perm()&0o600 == 0o600 {
+	} else if f.perm()&0o600 == 0o600 || a.systems.canOverride(f.status) {
 		return nil
 	}
 	head.Narrow = narrowMode{a.Number, f.id, f.perm()}
@@ -131,16 +120,4 @@ func (a *attempt) guardMode() error {
 // canWiden reports whether the user can change a file's mode, and put it back.
 func canWiden(st status) bool {
 	return st.uid == self().uid && (st.mode&unix.S_ISGID == 0 || self().isInGroup(st.gid))
-}
-
-// noteFilled has the change's call widen the directory of a Target that Fills it. An earlier server may have been lost in that instant.
-func (a *attempt) noteFilled(t foldermsg.Target, dir file) error {
-	if t.Fills == 0 || !canWiden(dir.status) {
-		return nil
-	}
-	a.filled = append(a.filled, dir)
-	if a.earlier != nil && dir.mode == t.Fills|unix.S_IWUSR {
-		return dir.chmod(dir.perm() &^ unix.S_IWUSR)
-	}
-	return nil
 }

@@ -2,14 +2,12 @@ package folder
 
 import (
 	"os"
-	"os/exec"
 	"runtime"
 	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/harness/need"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/image"
 )
@@ -26,6 +24,7 @@ func TestNoServerSeesOrLeavesAWidenedMode(t *testing.T) {
 	}
 	defer f.close()
 	self() // before any thread has lost its rights
+	withoutNamespaces(t)
 	var servers sync.WaitGroup
 	for range 4 {
 		servers.Go(func() {
@@ -51,7 +50,7 @@ func TestAWideningKeepsTheHostsChangeOfOtherBits(t *testing.T) {
 	d, err := systems{}.open(unix.AT_FDCWD, g.dir+"/d")
 	g.check(err)
 	defer d.close()
-	g.check(widened([]file{d}, unix.S_IWUSR, func() error {
+	g.check(widened(d, func() error {
 		g.host("chmod go-rx d")
 		return nil
 	}))
@@ -59,17 +58,10 @@ func TestAWideningKeepsTheHostsChangeOfOtherBits(t *testing.T) {
 }
 
 func TestAModeThatALostServerHadWidenedIsPutBack(t *testing.T) {
-	if self().privileged {
-		need.Root(t, "to give up its privilege")
-		need.Programs(t, "setpriv")
-		again := exec.Command("setpriv", "--bounding-set=-dac_override", "--inh-caps=-all", os.Args[0], "-test.run=^"+t.Name()+"$")
-		if again.Env = append(os.Environ(), "UNPRIVILEGED=1"); os.Getenv("UNPRIVILEGED") != "" {
-			t.Skip("it cannot give up its privilege")
-		} else if said, err := again.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, said)
-		}
+	if !isBoundByModes(t) {
 		return
 	}
+	withoutNamespaces(t)
 	for name, change := range map[string]foldermsg.Change{
 		"an attribute": {Op: foldermsg.SetAttributes, Sets: foldermsg.SetsXattrs, Xattrs: image.MakeXattrs(map[string]string{"user.k": "v"})},
 		"a write":      {Op: foldermsg.Write, Data: []byte("new\n")},

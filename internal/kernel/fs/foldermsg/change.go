@@ -28,8 +28,8 @@ type Target struct {
 	WasAt string
 	// Dir is the directory that has the name. It is zero if it need not be checked.
 	Dir FileID
-	// Fills, in a change of names, is the mode of a read-only Dir that the job may change all the same. Otherwise it is 0.
-	Fills uint32
+	// Fills, in a change of names, says that Dir is read-only, and that the job may change it all the same.
+	Fills bool
 	// Handle is 0 if nothing is there.
 	Handle Handle
 	Seen   State
@@ -83,7 +83,18 @@ const (
 func (op Op) IsOfBytes() bool { return Write <= op && op <= Punch }
 
 // Skip does nothing. It is sent again in the place of a change that the gateway knows to have failed.
+// One with a Writing changes no file either, and has no Targets.
 const Skip = SetAttributes + 1
+
+// A Writing says that guests have begun, or ceased, to have a held program open for writing. The server has it so meanwhile, and Linux
+// then lets nobody run it. That ends with the hold too, and with the server's attachment.
+type Writing uint8
+
+// The two that a Skip can have.
+const (
+	BeginsWriting Writing = iota + 1
+	EndsWriting
+)
 
 // Attributes is a set of a file's attributes.
 type Attributes uint8
@@ -123,6 +134,9 @@ type Change struct {
 	// Awaited says that the change has not happened on the chip, and may fail. A server ignores that if an earlier one may have made it.
 	Awaited bool
 	Stake   Stake
+	// Writing is of the file that Program names.
+	Writing Writing
+	Program Handle
 	// Afresh says that it is to be tried on the host, though that has refused another job's changes of File.
 	Afresh bool
 	// Dispensable says that a guest had removed File. If the server has no descriptor of it, the Result names no file.

@@ -1,0 +1,106 @@
+package folder
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// Some calls of a job's must succeed although a mode forbids them: it is root, or it has had the file open since before. A deputy
+// makes those in a user namespace of its own, as a rootless container's root would. There no mode binds it in a file that has the
+// user's own id and group. It gains no right to any other, and no mode is touched.
+
+// errBound is the refusal of a call that a deputy could not make either.
+var errBound = fmt.Errorf("%w: its directory is read-only. Root can fill that only if it has the user's own group, "+
+	"and the host is x86-64 and allows user namespaces", unix.EACCES)
+
+// runOverriding is runByDeputy for such steps. It runs none if the host allows no user namespace.
+func runOverriding(steps ...*step) error {
+	var pins runtime.Pinner
+	defer pins.Unpin()
+	entry := []*step{newStep(&pins, unix.SYS_UNSHARE, unix.CLONE_NEWUSER)}
+	for _, setting := range [][2]string{
+		{"setgroups", "deny"}, {"uid_map", fmt.Sprintf("%d %[1]d 1", os.Geteuid())}, {"gid_map", fmt.Sprintf("%d %[1]d 1", os.Getegid())},
+	} {
+		open := newStep(&pins, unix.SYS_OPENAT, unix.AT_FDCWD, "/proc/self/"+setting[0], unix.O_WRONLY|unix.O_CLOEXEC)
+		write := newStep(&pins, unix.SYS_WRITE, 0, setting[1], len(setting[1]))
+		write.first, entry = &open.result, append(entry, open, write)
+		defer func() {
+			if fd, err := open.outcome(); err == nil {
+				unix.Close(fd)
+			}
+		}()
+	}
+	for _, s := range entry {
+		s.vital, s.result = true, -int64(unix.ECANCELED)
+	}
+	runByDeputy(append(entry, steps...)...)
+	if _, err := entry[len(entry)-1].outcome(); err != nil {
+		return errBound
+	}
+	return nil
+}
+
+// overridingCall is the caller for such a call.
+func overridingCall(number uintptr, args ...any) (int, error) {
+	var pins runtime.Pinner
+	defer pins.Unpin()
+	s := newStep(&pins, number, args...)
+	return retryFor(func() (int, error) {
+		if err := runOverriding(s); err != nil {
+			return 0, err
+		}
+		return s.outcome()
+	})
+}
+
+// hasNamespaces is a variable for the sake of tests.
+var hasNamespaces = sync.OnceValue(func() bool { return runOverriding() == nil })
+
+// canOverride reports whether a deputy is sure to get past a file's mode. A file server would check it again.
+func (all systems) canOverride(st status) bool {
+	return st.uid == self().uid && int(st.gid) == os.Getegid() && all.of(st).local && hasNamespaces()
+}
+
+// reopenOverriding is reopen, by a deputy if the mode is in the way.
+func (f file) reopenOverriding(flags int) (*os.File, error) {
+	open, err := f.reopen(flags)
+	if err != unix.EACCES || f.uid != self().uid || !hasNamespaces() {
+		return open, err
+	}
+	fd, err := overridingCall(unix.SYS_OPENAT, unix.AT_FDCWD, pathOf(f.fd), flags|unix.O_CLOEXEC)
+	if err != nil {
+		return nil, unwrapBound(err)
+	}
+	return os.NewFile(uintptr(fd), "the file"), nil
+}
+
+func unwrapBound(err error) error {
+	if err == errBound {
+		return unix.EACCES
+	}
+	return err
+}
+
+// needsOverride reports whether a change of names has read-only directories in its way, and Fills each of them.
+func (a *attempt) needsOverride(from, to place) (needs bool) {
+	if !a.File.Fills && !a.To.Fills {
+		return false
+	}
+	if a.Op == foldermsg.Link { // which changes nothing there
+		from = place{}
+	}
+	for i, dir := range []file{from.dir, to.dir} {
+		if dir.exists() && unix.Faccessat(unix.AT_FDCWD, pathOf(dir.fd), unix.W_OK, unix.AT_EACCESS) == unix.EACCES {
+			if needs = []bool{a.File.Fills, a.To.Fills}[i]; !needs {
+				break
+			}
+		}
+	}
+	return needs
+}
