@@ -14,4 +14,4 @@ A check only if the last read was of another file: `paste` of two growing logs w
 **Test** `TestAJobReachesTheEndOfAGrowingLog`. It first made 62,160 small reads, short of the end. Each report of a new version costs a fetch, as in 0.2.0, so on a crowded host that took minutes: 1,900 fetches in 45 s.
 It now reads to the end 31 times. If each read finds a new version, that is reached only when the writer stalls: one time was too few to show it.
 
-**Cost** Reads can again show a busy host's writes out of order: `test/open/ai7-reads-show-writes-out-of-order`. By reading, a program that calls `fstat` before each read still fetches the whole file each time. Both need a fetch of only what has changed.
+**Cost** Reads could again show a busy host's writes out of order, until they came to ask for [parts of files](ai7-open-files-show-appends-out-of-order.md).

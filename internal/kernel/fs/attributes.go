@@ -168,6 +168,7 @@ type fetchAttributes struct {
 	collected bool
 	stores    node.Ask
 	census    *census
+	excerpt   node.Ask
 	check     node.Ask
 	fetch     node.Ask
 	// fetched says that a request which needs no bytes has waited for them once.
@@ -182,11 +183,9 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		}
 		r.fetch = node.Ask{}
 	}
-	forRead := r.Size > 0 || r.Want == wantAsForRead
-	if in := s.inodes.Look(r.File.Inode); r.check.Begun() || !r.begun && !forRead && in != nil && in.isRestless() {
-		if err := r.check.Do(t, r.File.Volume.Anchor, &checkRestless{File: r.File}); err != nil {
-			return nil, err
-		}
+	got, err := r.awaitRestless(t)
+	if err != nil {
+		return nil, err
 	}
 	r.begun = true
 	in, err := s.inode(n, r.File)
@@ -203,6 +202,12 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	}
 	if err := in.line.Lock(t); err != nil {
 		return nil, err
+	}
+	if got != nil {
+		defer s.endTurn(t, r.File.Inode, in)
+		g := in.grant(t, r.File, wantAttributes)
+		g.Data, g.Excerpt = window(got.Data, r.Offset-got.Offset, r.Size), in.live.excerpt
+		return g, nil
 	}
 	if needsBytes := r.Want.needsBytes() || r.Size > 0; in.Unfetched && needsBytes || in.pagesLag() && !r.fetched {
 		r.fetched = !needsBytes
@@ -223,7 +228,7 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		}
 	}
 	var data []byte
-	if r.Want != wantContent || !in.isSmall() || !in.mayGrant(t) { // or else the grant has all its bytes
+	if !in.grantsContent(r.Want) || !in.mayGrant(t) { // or else the grant has all its bytes
 		if data, err = s.readHere(t, &in.Attributes, in, r.Offset, r.Size); err == node.ErrWait {
 			return nil, err
 		}
@@ -233,7 +238,7 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	g := in.grant(t, r.File, r.Want)
-	if r.Stretch && !in.Mapped && len(data) > 0 {
+	if r.Stretch && !in.Mapped && !in.isRestless() && len(data) > 0 {
 		g.StretchEnd, in.streamed = r.Offset+int64(len(data)), min(in.streamed+uint32(len(data)), timesStreamed*mostCopied)
 	}
 	if g.Data = data; r.Want == wantTimes && in.live != nil && t.From != n.ID {
@@ -255,7 +260,7 @@ func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	if in.mayGrant(t) {
 		in.line.Add(t.From)
 		g.Inode = r.Inode
-		if w == wantContent && in.isSmall() {
+		if in.grantsContent(w) {
 			g.Content = make([]byte, in.Size)
 			if _, err := in.object.ReadAt(t, g.Content, 0); err != nil {
 				panic("a file that nobody can store to has a page away from its home")
@@ -263,6 +268,10 @@ func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 		}
 	}
 	return g
+}
+
+func (in *inode) grantsContent(w want) bool {
+	return w == wantContent && in.isSmall() && !in.isRestless()
 }
 
 // mayGrant reports whether the asker can keep the attributes that it is told.
@@ -296,6 +305,7 @@ type grantAttributes struct {
 	Content    []byte      // all of a small file, as part of the grant
 	Data       []byte      // what was to be read, unless there is Content
 	StretchEnd int64       // if not 0, Data is part of the grant, and ends there
+	Excerpt    *excerpt    // part of the grant, or nil
 	Neighbours *grantNames // see grantNeighbours
 }
 
@@ -314,6 +324,9 @@ func (g *grantAttributes) Install(n *node.Node) {
 		}
 	}
 	s.attributes[g.Inode] = g.Attributes
+	if g.Excerpt != nil {
+		s.excerpts[g.Inode] = g.Excerpt
+	}
 	if g.StretchEnd != 0 {
 		s.installStretch(g.Inode, stretch{g.Data, g.StretchEnd})
 	}

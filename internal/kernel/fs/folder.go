@@ -133,6 +133,7 @@ type folder struct {
 	space foldermsg.Space
 	// restless is as the server last said.
 	restless map[foldermsg.FileID]bool
+	excerpts excerptLoan
 	// users are the kernels that have looked names up in it.
 	users node.Set
 	// locked has the files on which its server holds locks, each with the mount that took the last.

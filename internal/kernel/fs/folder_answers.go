@@ -14,6 +14,8 @@ func AnswersAmiss(n *node.Node, peer machine.Peer, m any) bool {
 		return !mayHaveAsked[foldermsg.List](n, peer, m.Question)
 	case foldermsg.Fetched:
 		return !mayHaveAsked[foldermsg.Fetch](n, peer, m.Question)
+	case foldermsg.Excerpt:
+		return !mayHaveAsked[foldermsg.Read](n, peer, m.Question)
 	case foldermsg.Checked:
 		return !mayHaveAsked[foldermsg.Check](n, peer, m.Question)
 	case foldermsg.Probed:

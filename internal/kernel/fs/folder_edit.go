@@ -159,7 +159,7 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 		return nil, r.live.refusal
 	}
 	v := &r.File.Volume
-
+	in.live.excerpt = nil
 	was := in.Attributes
 	in.setOwner(v.shown(in.owner()))
 	patches := in.patchesUnread(r.Edit)

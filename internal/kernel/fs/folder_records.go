@@ -365,6 +365,7 @@ type liveInode struct {
 	neverFetched bool
 	// restless is as in folder_restless.go.
 	restless bool
+	excerpt  *excerpt // or nil
 	// filler is the mount that has made it read-only from the start, or 0: see folder_filling.go.
 	filler uint32
 	// gaps are those of its Content.

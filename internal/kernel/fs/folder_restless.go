@@ -3,6 +3,7 @@ package fs
 import (
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
@@ -14,8 +15,7 @@ import (
 // Invariant: no name of such a directory is granted, and each call that uses one first has the server report all that it has been
 // notified of. So it is with the attributes of a file that is open. Hence those show the host's changes in order.
 //
-// A read does not wait so. Each would find a new version and fetch all of it, and the reader of a growing log would never reach its end.
-// So such a file is granted for reads alone.
+// A read of such a file has the host read it (folder_excerpt.go), and waits so only if that cannot be done.
 
 func init() { codec.Register(markRestless{}, (*checkRestless)(nil), hasCalmed{}) }
 
@@ -73,7 +73,32 @@ func (markRestless) apply(_ *node.Task, in *inode) (any, error) {
 
 func (in *inode) isRestless() bool { return in.live != nil && in.live.restless }
 
-// checkRestless is what the home of a file with that mark asks of the gateway, for each call but a read.
+func (g *gateway) isRestless(file *hostFile) bool {
+	return slices.ContainsFunc(g.folders, func(f *folder) bool { return f.restless[file.seen.ID] })
+}
+
+// awaitRestless comes first in a request. It returns an excerpt that has all of its read, or nil if the inode will do.
+func (r *fetchAttributes) awaitRestless(t *node.Task) (*excerpt, error) {
+	if !r.excerpt.Begun() {
+		in := part.Of(t.Node).inodes.Look(r.File.Inode)
+		if r.begun || r.Want == wantAsForRead || in == nil || !in.isRestless() {
+			return nil, nil
+		}
+		// Its mappings could not follow an excerpt.
+		if r.Size == 0 || r.Size > foldermsg.MostData || in.Shown {
+			r.excerpt.Settle(nil)
+		} else if _, has := in.live.excerpt.read(&r.File, r.Offset, r.Size); has {
+			r.excerpt.Settle(in.live.excerpt)
+		}
+	}
+	request := &fetchExcerpt{Ask: askExcerpt{File: r.File, Offset: r.Offset, Size: r.Size}}
+	if got, err := node.Do[*excerpt](t, &r.excerpt, t.Node.ID, request); got != nil || err != nil {
+		return got, err
+	}
+	return nil, r.check.Do(t, r.File.Volume.Anchor, &checkRestless{File: r.File})
+}
+
+// checkRestless is what the home of a file with that mark asks of the gateway.
 type checkRestless struct {
 	File Ref
 
@@ -81,12 +106,14 @@ type checkRestless struct {
 }
 
 func (r *checkRestless) Serve(t *node.Task) (any, error) {
-	r.check.Folder = r.File.Volume.Number
-	if _, err := r.check.Serve(t); err == node.ErrWait {
+	g, v := gatewayPart.Of(t.Node), &r.File.Volume
+	if r.check.Folder = v.Number; !v.Offline {
+		r.check.Mount = v.Mount // the chip's version may be older than an excerpt that has been read
+	}
+	if _, err := r.check.Serve(t); err == node.ErrWait || err == abi.ERESTARTNOINTR {
 		return nil, err
 	}
-	g := gatewayPart.Of(t.Node)
-	if file := g.files.Look(r.File.Inode); file != nil && slices.ContainsFunc(g.folders, func(f *folder) bool { return f.restless[file.seen.ID] }) {
+	if file := g.files.Look(r.File.Inode); file != nil && g.isRestless(file) {
 		return nil, nil
 	}
 	return hasCalmed{r.File.Inode}, nil

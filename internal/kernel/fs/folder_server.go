@@ -116,6 +116,8 @@ type fromServer struct {
 	peer    machine.Peer
 	message any
 
+	begun  bool
+	recall node.Round
 	merge  *batchMerge
 	freeze freeze
 	round  node.Round
@@ -125,6 +127,13 @@ type fromServer struct {
 func (r *fromServer) Serve(t *node.Task) (any, error) {
 	n, g := t.Node, gatewayPart.Of(t.Node)
 	f := g.open(n, r.folder)
+	if !r.begun {
+		r.begun = true
+		f.recallExcerpt(t, &r.recall)
+	}
+	if err := r.recall.Wait(); err != nil {
+		return nil, err
+	}
 	if serve, offers := r.message.(foldermsg.Serve); offers || r.message == nil {
 		if offers || len(f.servers) > 1 { // a term may begin
 			if err := r.latest.Step(t); err != nil {
@@ -190,6 +199,8 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 			m.Errno = errno
 		}
 		f.answer(m.Question, m.Errno, m.Note)
+	case foldermsg.Excerpt:
+		f.answer(m.Question, 0, heardExcerpt{m, f.excerpts.messages})
 	case foldermsg.Checked:
 		if err := r.refreshSubject(t, g, f, m.Question, m.Errno, &m.Top); err != nil {
 			return err

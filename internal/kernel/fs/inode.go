@@ -35,7 +35,7 @@ type Attributes struct {
 	WasProgram, Written bool
 	// Streamed, in a grant, says that it is read by stretches (stretch.go).
 	Streamed bool
-	// Restless, in a grant, says that it serves only reads (folder_restless.go).
+	// Restless, in a grant, says that it serves no call by itself (folder_restless.go).
 	Restless bool
 	// Extended says that it has extended attributes (xattr.go).
 	Extended bool

@@ -63,7 +63,7 @@ func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
 		return nil, false
 	}
 	in := part.Of(n).inodes.Look(f.opened.Inode)
-	if in == nil || !in.hasObject() || in.Unfetched || offset >= in.Size {
+	if in == nil || !in.hasObject() || in.Unfetched || in.isRestless() || offset >= in.Size {
 		return nil, false
 	}
 	return in.object.Peek(offset, int(min(int64(size), in.Size-offset)))
@@ -92,7 +92,11 @@ func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, e
 			return window(content, c.Offset, size), nil
 		}
 		a, ok := s.peekAsForRead(t.Node, file)
-		if st := s.streamFor(t.Node, file.Inode, &a, c.Offset, size); st != nil {
+		if a.Restless {
+			if data, has := s.excerptOf(file.Inode).read(&file.Ref, c.Offset, size); has {
+				return data, nil
+			}
+		} else if st := s.streamFor(t.Node, file.Inode, &a, c.Offset, size); st != nil {
 			data, missing, err := s.readStream(t, st, file.Ref, a.Size, size)
 			if missing == 0 {
 				return data, err

@@ -38,6 +38,7 @@ type state struct {
 	ownerships   map[node.Name]cred.File // see ownership.go
 	contents     map[node.Name][]byte
 	contentBytes int
+	excerpts     map[node.Name]*excerpt
 	streams      map[node.Name]*stream
 	skimmed      []node.Name // see streamFor
 	// asking counts the requests under way whose answers may be grants.
@@ -80,7 +81,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 		prefixes: map[lender][]*borrowed{}, volumeWriters: map[node.Name]int32{}, stakes: map[stake]int{},
 		reliances: map[node.Name]*reliance{}, openOfBase: map[node.Name]int32{}, streams: map[node.Name]*stream{},
-		changedFirsts: map[namespace.ID]bool{}, mountUsers: map[namespace.ID][]*mountUsers{},
+		excerpts: map[node.Name]*excerpt{}, changedFirsts: map[namespace.ID]bool{}, mountUsers: map[namespace.ID][]*mountUsers{},
 	}
 })
 

@@ -30,6 +30,7 @@ func (s *state) forgetAttributes(name node.Name) bool {
 	delete(s.attributes, name)
 	s.contentBytes -= len(s.contents[name])
 	delete(s.contents, name)
+	delete(s.excerpts, name)
 	delete(s.streams, name)
 	u, open := s.uses[name]
 	if open {

@@ -39,7 +39,7 @@ func (s *server) report(ctx context.Context, looks []look) error {
 		listings[i].WithNext = true
 	}
 	if len(listings) > 0 {
-		if err := s.noteRestlessBefore(ctx, listings); err != nil {
+		if err := s.noteRestlessBefore(ctx, listings, true); err != nil {
 			return err
 		}
 	}

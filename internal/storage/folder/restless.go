@@ -14,13 +14,18 @@ import (
 // Invariant: before the chip is sent what a look has found, it has all that the host changed before that look, or has been told
 // that the directories and the held files of those changes are Restless.
 
-// unseenChanges returns the directories in use that have events which have not been looked at.
-func (s *server) unseenChanges() map[foldermsg.FileID]bool {
-	dirs := map[foldermsg.FileID]bool{}
+// A fileSet has the chip's names of some files and directories.
+type fileSet map[foldermsg.FileID]bool
+
+// unseenChanges returns the directories in use that have events which have not been looked at, and the files that those say were written.
+func (s *server) unseenChanges() (dirs, written fileSet) {
+	dirs, written = fileSet{}, fileSet{}
 	events, overflowed := s.watcher.peek()
-	for _, e := range events {
+	for e, story := range events {
 		if d := s.reliedOn()[e.dir]; d != nil && (d.whole || e.name == "" || len(d.knownAmong([]string{e.name})) > 0) {
-			dirs[d.id] = true
+			if dirs[d.id] = true; story&foldermsg.Modified != 0 {
+				written[d.told[e.name].id] = true
+			}
 		}
 	}
 	if overflowed {
@@ -28,24 +33,32 @@ func (s *server) unseenChanges() map[foldermsg.FileID]bool {
 			dirs[id] = true
 		}
 	}
-	return dirs
+	return dirs, written
 }
 
-// isRestless reports whether the host may have changed a held file, and the chip not know that.
-func (s *server) isRestless(handle foldermsg.Handle, held *heldFile) bool {
+// isRestless reports whether the host may have changed a held file, and the chip not know that. A write need not move its times.
+func (s *server) isRestless(handle foldermsg.Handle, held *heldFile, written fileSet) bool {
 	st, err := s.systems.stat(held.fd, "")
-	return err == nil && st.isRegular() && st.version != held.known && !sameWrites(st.version, s.ledger.left[handle].Version)
+	return err == nil && st.isRegular() && (st.version != held.known || written[held.id]) && !sameWrites(st.version, s.ledger.left[handle].Version)
 }
 
 // noteRestless goes between a look and the message that tells of it.
-func (s *server) noteRestless(ctx context.Context) error { return s.noteRestlessBefore(ctx, nil) }
+func (s *server) noteRestless(ctx context.Context) error {
+	return s.noteRestlessBefore(ctx, nil, false)
+}
 
-// noteRestlessBefore is noteRestless for a report, which the chip takes in file by file.
-func (s *server) noteRestlessBefore(ctx context.Context, report []foldermsg.Listing) error {
-	before, unseen := len(s.restless), s.unseenChanges()
-	maps.Copy(s.restless, unseen)
+// noteRestlessBefore is noteRestless for a report, which the chip takes in file by file. ofChanges says that the host is known to be at work.
+func (s *server) noteRestlessBefore(ctx context.Context, report []foldermsg.Listing, ofChanges bool) error {
+	before := len(s.restless)
+	dirs, written := s.unseenChanges()
+	maps.Copy(s.restless, dirs)
+	for _, l := range report {
+		for _, e := range l.Entries {
+			written[e.Stat.ID] = written[e.Stat.ID] || l.Stories[e.Name]&foldermsg.Modified != 0
+		}
+	}
 	for handle, held := range s.handles.open {
-		if (len(report)+len(unseen) > 0 || held.nameless) && !s.restless[held.id] && s.isRestless(handle, held) {
+		if (ofChanges || len(dirs) > 0 || held.nameless) && !s.restless[held.id] && s.isRestless(handle, held, written) {
 			s.restless[held.id] = true
 		}
 	}
@@ -56,9 +69,9 @@ func (s *server) noteRestlessBefore(ctx context.Context, report []foldermsg.List
 func (s *server) noteRest(ctx context.Context) error {
 	before := len(s.restless)
 	if before > 0 {
-		unseen := s.unseenChanges()
+		unseen, written := s.unseenChanges()
 		for handle, held := range s.handles.open {
-			if s.restless[held.id] && s.isRestless(handle, held) {
+			if s.restless[held.id] && s.isRestless(handle, held, written) {
 				unseen[held.id] = true
 			}
 		}

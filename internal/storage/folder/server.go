@@ -421,6 +421,8 @@ func (s *server) serve(ctx context.Context, request any) error {
 		return s.list(ctx, m)
 	case []foldermsg.Fetch:
 		return s.fetch(ctx, m)
+	case foldermsg.Read:
+		return s.excerpt(ctx, m)
 	case foldermsg.ProbeMode:
 		return s.probeMode(ctx, m)
 	case foldermsg.Lock:

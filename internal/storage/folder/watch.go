@@ -193,15 +193,19 @@ func (w *watcher) take(stories map[event]foldermsg.Story) (events, unwatched []e
 	return events, unwatched, overflowed
 }
 
-// peek returns the events that take would, in any order, and leaves them pending.
-func (w *watcher) peek() (events []event, overflowed bool) {
+// peek returns the events that take would, with their stories, and leaves them pending.
+func (w *watcher) peek() (events map[event]foldermsg.Story, overflowed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.file != nil {
 		w.readLocked()
 		w.signalLocked()
 	}
-	return slices.Collect(maps.Keys(w.pending)), w.overflowed
+	events = make(map[event]foldermsg.Story, len(w.pending))
+	for e := range w.pending {
+		events[e] = w.stories[e]
+	}
+	return events, w.overflowed
 }
 
 const (

@@ -18,6 +18,7 @@
 //	Result               <-    Change
 //	Listing              <-    List
 //	Fetched              <-    Fetch
+//	Excerpt              <-    Read
 //	Locked               <-    Lock
 //	Checked              <-    Check
 //	Held                 <-    Hold
@@ -49,7 +50,7 @@
 // that it has been notified of before any answer that a guest waits for. It does not echo the chip's own changes. A name that has moved is
 // reported at its new place first. If it cannot look at a directory, it says so by a Listing with an Errno, and the chip lists that
 // again before any job uses it. If the directory has gone, a Listing with no Stat goes first, with the names that it was seen to lose.
-// If the host never rests, so that no looks show one moment, it says where by Restless.
+// If the host never rests, so that no looks show one moment, it says where by Restless. The chip then has those files Read, and does not fetch them.
 // Differences are from what this server has told, so the chip asks for all of a directory that another folder has changed.
 //
 // Each job has a directory listed again when it first uses it, and the server then reads the directory, whatever its watch says.

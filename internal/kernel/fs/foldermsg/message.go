@@ -201,7 +201,7 @@ const (
 )
 
 // Restless comes unasked, and replaces the last. The chip may lack changes of these directories and held files, and what follows
-// may show later ones. So each call that uses such a file, or a name of such a directory, must wait for a Check of its own.
+// may show later ones. So each call that uses such a file, or a name of such a directory, must wait for a Check or a Read of its own.
 type Restless struct{ Dirs []FileID }
 
 // Fetch asks for the bytes of a regular file, in whatever version it has now.
