@@ -3,6 +3,7 @@ package foldermsg
 import (
 	"errors"
 	"fmt"
+	"reflect"
 
 	"rookery/internal/abi"
 	"rookery/internal/storage/image"
@@ -49,4 +50,20 @@ func (m Unsynced) Check() error {
 		return errors.New("a sync has failed with no error")
 	}
 	return nil
+}
+
+// questions pairs each with its answer.
+var questions = [][2]any{
+	{List{}, Listing{}}, {Fetch{}, Fetched{}}, {Read{}, Excerpt{}}, {Check{}, Checked{}}, {Hold{}, Held{}},
+	{Probe{}, Probed{}}, {ProbeMode{}, ModeProbed{}}, {Locate{}, Located{}}, {Lock{}, Locked{}},
+}
+
+// QuestionOf returns the type and the number of the question that a message answers. The type is nil if it is no answer.
+func QuestionOf(answer any) (reflect.Type, uint64) {
+	for _, pair := range questions {
+		if reflect.TypeOf(answer) == reflect.TypeOf(pair[1]) {
+			return reflect.TypeOf(pair[0]), reflect.ValueOf(answer).FieldByName("Question").Uint()
+		}
+	}
+	return nil, 0
 }
