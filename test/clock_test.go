@@ -89,7 +89,7 @@ func TestBuildsAreRightWhenTheOneHostsClockIsWrong(t *testing.T) {
 			p.clockMoved(by)
 			p.editAndBuild("with the clock wrong", chip, by, by)
 			run(t, on(t, chip, "exec", "sleep", "0.3"))
-			if said := run(t, on(t, chip, "status")); strings.Contains(said, "which was set back") != (by < 0) {
+			if said := run(t, on(t, chip, "status")); strings.Contains(said, "which was set back") {
 				t.Errorf("status says\n%s", said)
 			}
 			skew(t, chip, 0)
@@ -97,9 +97,8 @@ func TestBuildsAreRightWhenTheOneHostsClockIsWrong(t *testing.T) {
 			p.editAndBuild("with the clock mended", chip, 0, 0)
 			run(t, on(t, chip, "fault", "restart", "0-2"))
 			p.editAndBuild("after a restart", chip, 0, 0)
-			time.Sleep(3 * time.Second)
-			if least, _ := guestLead(t, chip, 0); least > max(time.Second, by-2*time.Second) {
-				t.Errorf("the guests' clock is still %v ahead", least)
+			if least, most := guestLead(t, chip, 0); least > time.Second || most < -time.Second {
+				t.Errorf("the guests' clock is still between %v and %v ahead", least, most)
 			}
 		})
 	}

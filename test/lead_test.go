@@ -25,7 +25,7 @@ func TestOneKernelsLeadDatesNoOutputInTheFuture(t *testing.T) {
 	}
 }
 
-// upWithLead starts a chip whose date is an hour ahead. That lead shrinks by itself, and setting the clock forward only makes it quick.
+// upWithLead starts a chip whose kernels have all seen a date that is an hour ahead.
 func upWithLead(t *testing.T) *rig.Chip {
 	chip := up(t, 3)
 	skew(t, chip, time.Hour)

@@ -151,7 +151,7 @@ func describeClocks(s chip.Status) (lines []string) {
 			name, instance.AheadOrBehind(s.Clocks.Hosts[name])))
 	}
 	if s.Clocks.Lead > 0 {
-		lines = append(lines, fmt.Sprintf("the guests' clock is %s the host's, which was set back: it runs slow until they meet",
+		lines = append(lines, fmt.Sprintf("the guests' clock is %s the hosts' date, which was set back: it runs slow until they meet",
 			instance.AheadOrBehind(s.Clocks.Lead)))
 	}
 	return lines

@@ -7,8 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/kernel/node"
 	"rookery/internal/replication/sim"
 )
+
+func onManyHosts(config node.Config) node.Config {
+	config.ManyHosts = true
+	return config
+}
 
 // The simulator checks each window's clock, and the guest its sleeps and the order of its files' times.
 func TestWrongClocksLeaveNoMark(t *testing.T) {
@@ -16,7 +22,7 @@ func TestWrongClocksLeaveNoMark(t *testing.T) {
 	guest := compile(t, "testdata/timekeepers.c")
 	eachSeed(t, 2, func(seed uint64) error {
 		kernels := 3 + int(seed%3)
-		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0), Skews: true})
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factoryOf(onManyHosts(guest.config(kernels, 0))), Skews: true})
 		defer chip.Close()
 		finish, err := start(chip, "100")
 		if err != nil {
@@ -44,7 +50,7 @@ func TestASleepEndsOnTimeWhenTheClockIsSetBack(t *testing.T) {
 	const length = 100 * time.Second
 	guest := compile(t, "testdata/timekeepers.c", fmt.Sprintf("-DNAP=%dL", length))
 	for _, back := range []time.Duration{time.Minute, time.Hour} {
-		chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0), Patience: 2 * time.Hour})
+		chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factoryOf(onManyHosts(guest.config(3, 0))), Patience: 2 * time.Hour})
 		defer chip.Close()
 		began := chip.Now()
 		chip.After(70*time.Second, func() { chip.Skew(-back, 0, 1, 2) })
@@ -87,7 +93,7 @@ func TestNoTimerIsLateWhenTheDateIsSetBack(t *testing.T) {
 	guest := compile(t, "testdata/sleepers.c")
 	for _, way := range strings.Fields("smr sma sdr sda pmr fmr fda dmr dda tmr tda") {
 		for back, takenOver := range map[time.Duration]bool{900 * time.Millisecond: false, time.Minute: false, time.Hour: true} {
-			chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0), Patience: 2 * time.Hour})
+			chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factoryOf(onManyHosts(guest.config(3, 0))), Patience: 2 * time.Hour})
 			began := chip.Now()
 			chip.After(setAfter, func() {
 				if chip.Skew(-back, 0, 1, 2); takenOver {

@@ -12,10 +12,27 @@
 
 **Cost.** None: such a job's outputs are dated as they would have been with no fault.
 
-**Still open.** A second job's start moves the times for the first, by as much as the lead has shrunk between the two (test/open/bd2-second-job-moves-the-times). All jobs share a folder's inodes, so one of the two must bear it. If the shift stayed, one lasting shell would have every later job's outputs dated before their sources, by up to the whole lead. Programs of `rookery riscv64` are not announced to the gateway, so for them a new server counts as a new job.
+**What that left.** A second job's start moves the times for the first, by as much as the lead has shrunk between the two. All jobs share a folder's inodes, so one of the two must bear it. If the shift stayed, one lasting shell would have every later job's outputs dated before their sources, by up to the whole lead. Programs of `rookery riscv64` are not announced to the gateway, so for them a new server counts as a new job.
 
-The other side of that is open too, and 0b1bbdee has it. If the clock is set back under a job and no other starts, the shift stays. Its outputs are then dated in the host's future, and `make` misses a later edit with no warning (test/open/bd2-running-job-dates-outputs-ahead). A model that worked on bh2 found it. A server that compared the clocks again would move the times under a running `make`, so that was not built.
+The other side of that is open too, and 0b1bbdee has it. If the clock is set back under a job and no other starts, the shift stays. Its outputs are then dated in the host's future, and `make` misses a later edit with no warning. A model that worked on bh2 found it. A server that compared the clocks again would move the times under a running `make`, so that was not built.
 
 **Tried, and failed: a shift for each job.** Each inode said by which shift it had its times, each mount kept the shift of its start, and `stat` added the difference. The first reproducer passed. But what the first job writes must go out by the new shift, or its edits would be older than the second job's outputs. So it sees its own outputs in its future. With a lead that had shrunk by 30 minutes, a lasting shell's `make` warned of 1,799 s and missed an edit of a source in /tmp, which it builds without that change. That lasts as long as the job, where the move harms only a `make` that is under way.
 
 Once the distance between the clocks has changed, a job can have only two of these: times that stay, the host's order, and new files that are dated by its own clock. All three would take a date for each job, which /tmp and the other shared folders rule out.
+
+## The rule that ended it, with bh2
+Every try above kept a guests' date that never goes back, and so a shift that drifts while the lead decays. **On one host the date now follows that host's clock, also backwards, and the shift is always 0.** The three reproducers became `test/setback_test.go`.
+
+- A window's logged date is never older than a message in it, since both come from one clock. So a kernel steps back when a window says so, and takes no date from a message that is over 0.2 s ahead of its log. That needs no era on the wire. A smaller step is slewed as before, and the end of a job waits for it.
+- The date had also ordered things: a directory's changes on several shards, a file's renames against the walk that opened it, reads against locks, waits in a deadlock, and the heat of a shard. All those go by the monotonic clock now (`node.Stamp`). `internal/kernel/testdata/setback.c` fails without that.
+
+**Why not on several hosts.** Their date is a median of those that answer, so a kill beside one wrong clock would step it back, and a fault would cost a right answer. And two hosts with a broken link can log different dates for as long as it is broken. Eras on messages settle a lag of a second, but make that flap. So there the latest date still wins.
+
+**Why a shift stays for another machine's clock.** With NFS's rule, an edit on a machine that is a minute slow is older than a product in /tmp, at all times and in silence. With the shift that is right, until one of the clocks is set. Then a running job can have two of the three things above, and:
+
+| the shift would | rule | why |
+|---|---|---|
+| rise | It stays while any job has the folder | Edits then seem too new: `make` warns, and builds. Nothing moves |
+| fall | It follows with the next change, which has its date of sending, and cached files follow too. Jobs that have the folder get a note | If it stayed, outputs would hide later edits. A `make` that has read one time before and one after can be wrong, and no order of the three demands avoids that, so it is told |
+
+Left: on such a machine, a new shift moves the folder's times against those in /tmp and volumes. Linux would have stepped one clock for both. A product in /tmp that is less than the step older than an edit can then seem newer. A shift for each stretch of the host's time would mend a step forward, and was not built.

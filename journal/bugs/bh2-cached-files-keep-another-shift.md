@@ -6,12 +6,12 @@
 
 **Cause.** When the shift falls, cached files keep the old one. Whatever is fetched later, and every time on its way out, goes by the new.
 
-**Fix.** None. To date anew only the files that are not in the host's future would move an old target past an edit that was made just before the set-back.
+**Fix.** The date follows the one host's clock, and elsewhere cached files follow the shift either way: see [bd2](bd2-fault-moves-times-under-make.md#the-rule-that-ended-it-with-bh2). To date anew only the files that are not in the host's future would move an old target past an edit that was made just before the set-back.
 
-**Tried, and not kept.** All cached files followed the shift, either way, and it changed only as a job started. Nested folders followed the shift that was taken last. The reproducer passed, but the change caused three other wrong results.
+**Tried first, by itself.** All cached files followed the shift, either way, and it changed only as a job started. Nested folders followed the shift that was taken last. The reproducer passed, but the change caused three other wrong results.
 An output from just before the set-back lay in a new job's future, so `make` kept it. Linux does that too, but the audit's scene `clocks` demands the right build, which the cache gives today.
 A second job's start moved the first one's times when the shift fell, too. And a new server no longer put right the shift of a job that had run through the set-back.
 
-**Test.** `test/open/bh2-cached-files-keep-another-shift`.
+**Test.** `TestCachedFilesKeepTheirDistancesAfterTheClockIsSetBack`, in test.
 
 **Cost.** None.

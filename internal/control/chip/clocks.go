@@ -14,7 +14,8 @@ type Clocks struct {
 	Lead time.Duration `json:"lead,omitempty"`
 }
 
-func clocksOf(instances []InstanceStatus) (c Clocks) {
+// clocksOf shows no lead on one host, where an idle kernel takes the new date as soon as it wakes.
+func clocksOf(instances []InstanceStatus, manyHosts bool) (c Clocks) {
 	for _, inst := range instances {
 		if inst.clockAhead.Abs() > instance.ClockTolerance {
 			if c.Hosts == nil {
@@ -23,7 +24,7 @@ func clocksOf(instances []InstanceStatus) (c Clocks) {
 			c.Hosts[inst.Host] = inst.clockAhead
 		}
 		for _, k := range inst.leads {
-			if k.Lead > instance.ClockTolerance {
+			if manyHosts && k.Lead > instance.ClockTolerance {
 				c.Lead = max(c.Lead, k.Lead)
 			}
 		}

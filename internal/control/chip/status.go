@@ -144,7 +144,7 @@ func (c *Chip) statusOfKernels(ctx context.Context, d depth) Status {
 	all, own := c.query(ctx, c.All(), d), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
-	s.Clocks, s.BrokenLinks = clocksOf(all), c.brokenLinks(all)
+	s.Clocks, s.BrokenLinks = clocksOf(all, len(c.Hosts) > 1), c.brokenLinks(all)
 	layout := c.Layout()
 	if s.Seats = len(layout.Seats(0)); layout.Hosts >= replica.LeastHosts {
 		s.Failures, s.Bears = layout.Promises(), layout.Bears()

@@ -33,7 +33,7 @@ func (r *announceChange) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if !r.New || r.Group == in.groupForChildren() {
-		polled{Dir: r.Dir.Inode, Changed: n.ChangeTime(), Busy: true}.Install(n)
+		polled{Dir: r.Dir.Inode, Changed: n.StampChange(), Busy: true}.Install(n)
 	}
 	s.endTurn(t, r.Dir.Inode, in)
 	return tellGroup{r.Dir.Inode, in.groupForChildren()}, nil
@@ -43,7 +43,7 @@ func (r *announceChange) Serve(t *node.Task) (any, error) {
 func (c *claim) mayAnnounce(n *node.Node) bool {
 	sh := c.shard
 	if c.class == nil {
-		c.announces = sh.dir.isTop() && !sh.reported && (sh.heat.changes < mostAnnounced || n.Date()-sh.heat.since > hotPeriod)
+		c.announces = sh.dir.isTop() && !sh.reported && (sh.heat.changes < mostAnnounced || n.Now()-sh.heat.since > hotPeriod)
 	}
 	return c.announces
 }

@@ -268,7 +268,7 @@ func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 // mayGrant reports whether the asker can keep the attributes that it is told.
 func (in *inode) mayGrant(t *node.Task) bool {
 	d := in.directory
-	return t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Date()-d.stamped >= calmDirectory)
+	return t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Now()-d.stamped >= calmDirectory)
 }
 
 // volunteerAttributes grants a file's attributes unasked, if it can be done in this step.

@@ -23,7 +23,7 @@ type borrowed struct {
 	// Prefix is set instead of those if a prefix is lent.
 	Prefix  *borrowedPrefix
 	Changes int
-	Changed int64
+	Changed node.Stamp
 }
 
 // A lender is a shard, of which a kernel has at most one loan of a name.
@@ -74,7 +74,7 @@ func (b *borrowed) set(n *node.Node, name string, e Entry) {
 	default:
 		b.Name, b.Entry = "", Entry{}
 	}
-	b.Changed = n.ChangeTime()
+	b.Changed = n.StampChange()
 }
 
 // loanOf returns this kernel's loan of a name, or nil.

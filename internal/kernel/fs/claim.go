@@ -177,8 +177,8 @@ func (c *claim) set(t *node.Task, e Entry) {
 }
 
 func (c *claim) noteChange(t *node.Task) {
-	now := t.Node.ChangeTime()
-	if c.shard.heat.note(now, t.From); !c.announces {
+	now := t.Node.StampChange()
+	if c.shard.heat.note(now.At, t.From); !c.announces {
 		c.shard.changed = now
 	}
 }

@@ -56,7 +56,7 @@ func (w *lockWait) step(t *node.Task) error {
 	if err := w.enter.Do(t, registerOf(n, w.pid), enterWait{w.pid}); err != nil {
 		return err
 	}
-	w.since = n.ChangeTime()
+	w.since = n.StampChange().At
 	w.probed = w.since
 	_ = w.probe.Do(t, registerOf(n, w.blocker), &probeProcess{probe: probe{Origin: w.pid, Since: w.since, PID: w.blocker}})
 	return w.collect(t)

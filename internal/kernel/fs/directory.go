@@ -39,7 +39,7 @@ func (r *reportChange) Serve(t *node.Task) (any, error) {
 type directoryState struct {
 	// changing are the shards that have changes of which the attributes know nothing.
 	changing node.Set
-	// stamped is when Mtime was last set. What a shard did before then does not count.
+	// stamped is when Mtime was last set, by Now. What a shard did before then does not count.
 	stamped int64
 	// subdirs is the sum of what the shards have told. It may be below zero until all have, for a directory that was
 	// counted at one shard may be removed at another. Links must not follow it there: none means removed.
@@ -92,11 +92,12 @@ func (r *pollShard) poll(n *node.Node) polled {
 
 // polled takes effect on arrival, so that it cannot undo a report that was sent after it.
 type polled struct {
-	Dir             node.Name
-	Shard           node.ID
-	Changed, OnHost int64
-	Subdirs         int32
-	Busy            bool // a change may be under way, and will not be reported again
+	Dir     node.Name
+	Shard   node.ID
+	Changed node.Stamp
+	OnHost  int64
+	Subdirs int32
+	Busy    bool // a change may be under way, and will not be reported again
 }
 
 func (p polled) Install(n *node.Node) {
@@ -104,10 +105,15 @@ func (p polled) Install(n *node.Node) {
 	if in == nil || in.Links == 0 {
 		return
 	}
-	if p.Changed > in.directory.stamped {
-		in.Mtime, in.directory.stamped = cmp.Or(p.OnHost, p.Changed), p.Changed
+	date := cmp.Or(p.OnHost, p.Changed.Date)
+	if p.Changed.At > in.directory.stamped {
+		if in.Mtime, in.directory.stamped = date, p.Changed.At; n.IsAhead(in.Ctime) {
+			in.Ctime = date
+		}
 	}
-	in.Ctime = max(in.Ctime, cmp.Or(p.OnHost, p.Changed))
+	if !n.IsAhead(date) || p.Changed.At == in.directory.stamped {
+		in.Ctime = max(in.Ctime, date)
+	}
 	if in.directory.subdirs += p.Subdirs; in.Links > 1 { // some of the hosts' file systems do not count
 		in.Links = 2 + uint32(max(in.directory.subdirs, 0))
 	}

@@ -100,7 +100,7 @@ func (e SetTimes) apply(t *node.Task, in *inode) (any, error) {
 	in.changed(t.Node)
 	in.Atime, in.Mtime = chooseTime(e.Atime, in.Atime, in.Ctime), chooseTime(e.Mtime, in.Mtime, in.Ctime)
 	if in.directory != nil && e.Mtime.Nsec != abi.UTIME_OMIT {
-		in.directory.stamped = in.Ctime
+		in.directory.stamped = t.Node.Now()
 	}
 	return nil, nil
 }

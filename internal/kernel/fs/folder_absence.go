@@ -111,7 +111,7 @@ func (a *absence) noteLocker(file node.Name, taken mountRead) {
 
 // isUnder reports whether a job may have relied on a lock to keep a file as it had read it. One that is open can be read at any time.
 func (read mountRead) isUnder(taken mountRead, isOpen bool) bool {
-	return taken.Mount == read.Mount && (isOpen || read.Date >= taken.Date-usualDelay) // kernels' dates differ by up to that
+	return taken.Mount == read.Mount && (isOpen || read.Date >= taken.Date-usualDelay) // kernels' clocks differ by up to that
 }
 
 func (a *absence) wasUnderLostLock(read mountRead, isOpen bool) bool {
@@ -131,7 +131,7 @@ func (a *absence) loser(file node.Name) uint32 {
 
 type mountRead struct {
 	Mount uint32
-	Date  int64
+	Date  int64 // by Now
 }
 
 // A readKey is of the reads of a file, or of its opens.
@@ -158,7 +158,7 @@ func (f *regular) noteFirstRead(n *node.Node, err error) {
 	}
 	f.unread = false
 	if v := &f.opened.Volume; f.moved { // this kernel may not be among the folder's users
-		n.Tell(v.Anchor, reads{[]readKey{{f.opened.Inode, v.Mount, false}}, []int64{n.Date()}})
+		n.Tell(v.Anchor, reads{[]readKey{{f.opened.Inode, v.Mount, false}}, []int64{n.Now()}})
 	} else {
 		noteRead(n, &f.opened.Ref)
 	}
@@ -176,7 +176,7 @@ func noteUse(n *node.Node, file *Ref, opens bool) {
 	if log.dates[v.Anchor] == nil {
 		log.dates[v.Anchor] = map[readKey]int64{}
 	}
-	log.dates[v.Anchor][readKey{file.Inode, v.Mount, opens}] = n.Date()
+	log.dates[v.Anchor][readKey{file.Inode, v.Mount, opens}] = n.Now()
 }
 
 func (log *readLog) take(gateway node.ID) (r reads) {

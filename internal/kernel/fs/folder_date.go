@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"maps"
 	"slices"
 
 	"rookery/internal/codec"
@@ -35,8 +36,24 @@ func tellDate(n *node.Node, peer machine.Peer) {
 	n.TellClient(peer, foldermsg.Date{Now: n.Date(), Mounts: len(g.mounts), KeepShift: f != nil && f.keepsShift()})
 }
 
-// keepsShift is false for a sparse folder, whose new jobs are not announced.
-func (f *folder) keepsShift() bool { return f.mounts > 0 && f.naming.chosen == 0 && !f.name.Sparse }
+func (f *folder) keepsShift() bool { return f.mounts > 0 }
+
+// takeShift warns the folder's jobs of a fall, which cannot wait for them to end: their outputs would hide later edits.
+func (g *gateway) takeShift(f *folder, shift foldermsg.Shift) {
+	if shift < f.absence.shift {
+		for _, mount := range slices.Sorted(maps.Keys(f.anchors)) {
+			g.report(mount, "", "a clock was set while the job ran, which moved the times of its folder: a make that was under way may have missed an edit, so run it again")
+		}
+	}
+	f.absence.shift = shift
+}
+
+// date fills in the dates of the message that is sent for c. If the date has been set back since c was made, an edit that came after may be dated before it.
+func (c *change) date(n *node.Node, m *foldermsg.Change) {
+	if m.SentAt = n.Date(); m.MadeAt != 0 {
+		m.MadeAt = min(m.MadeAt, n.DateAt(c.madeAt))
+	}
+}
 
 type tellLatestDate struct{ latest node.LatestDate }
 

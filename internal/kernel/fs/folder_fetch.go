@@ -31,9 +31,7 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	// A store through a mapping of the host's may change nothing but the bytes.
 	same := file.seen.Version == stat.Version && (stat.Content == file.content || stat.Content == image.Hash{} || file.content == image.Hash{})
 	same = same && !(file.sharing.presumed && (stat.Content != image.Hash{} || g.isIn(f, file)))
-	// With its old times, it would seem newer than an edit that is dated by the greater shift. A shift falls only when
-	// the host's clock is set back, and then the old times have the truer order.
-	shifted := stat.Shift > file.shift
+	shifted := stat.Shift != file.shift
 	unchanged := same && !shifted && file.mode == stat.Mode && file.links == stat.Links
 	// The bytes of a file with no name may be the chip's last copy, so a new ctime alone does not drop them.
 	same = same || stat.Content == image.Hash{} && !hasOtherBytes(file.seen.Version, stat.Version) && g.hasLeft(name) && !g.isInSomeFolder(file)

@@ -54,6 +54,7 @@ type changeRef struct {
 
 type change struct {
 	message foldermsg.Change
+	madeAt  int64 // that of the message, by Now
 	mount   uint32
 	// others have changed the file in the same round of a flush, which does not tell their bytes apart. The Result is theirs too.
 	others []uint32
@@ -183,7 +184,7 @@ func (g *gateway) waitsForAbsent(f *folder) bool {
 }
 
 // nextChange counts the next change as sent, and returns it with all that is known by now of its files.
-func (g *gateway) nextChange(f *folder) foldermsg.Change {
+func (g *gateway) nextChange(n *node.Node, f *folder) foldermsg.Change {
 	j := &f.journal
 	j.sent++
 	c := j.changes.Look(j.sent)
@@ -198,6 +199,7 @@ func (g *gateway) nextChange(f *folder) foldermsg.Change {
 	}
 	m := j.withPresentIDs(c.message)
 	m.Dispensable = c.dispensable
+	c.date(n, &m)
 	if file := g.files.Look(c.files[0]); file != nil && file.overtaken && j.sent <= j.answered {
 		m.Rivalled = true
 	}
@@ -297,8 +299,8 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		g.settleFile(n, f, c.files[i], result, state, c.message.Op)
 	}
 	if result.Problem == "" && (c.message.Op < foldermsg.Write && c.message.Stake != foldermsg.Shared || result.File.Version != foldermsg.Version{}) {
-		m := &j.changes.Get(result.Number).message
-		m.MadeAt, m.LeftCtime = n.Date(), result.File.Version.Ctime
+		made := j.changes.Get(result.Number)
+		made.madeAt, made.message.MadeAt, made.message.LeftCtime = n.Now(), n.Date(), result.File.Version.Ctime
 	}
 	if c.message.Op == foldermsg.Create { // by this a later server finds the file, whatever its name is by then
 		m := &j.changes.Get(result.Number).message

@@ -217,7 +217,7 @@ func (r *setLock) lockOnHost(t *node.Task, w *hostLockWait) error {
 	}
 	// It counts as soon as a server has it, since the next one may come before the wait has ended, and must take it again.
 	if q := w.locking.question; err == nil || q != nil && q.done && q.err == nil {
-		w.folder.noteLocks(file, after.locks, r.File.Volume.Mount, t.Node.Date())
+		w.folder.noteLocks(file, after.locks, r.File.Volume.Mount, t.Node.Now())
 	}
 	return err
 }

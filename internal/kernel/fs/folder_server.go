@@ -163,7 +163,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		f.journal.dropThrough(n, min(m.Through, f.journal.heard))
 		g.tidy(n, f)
 	case foldermsg.Shifted:
-		f.absence.shift = m.By
+		g.takeShift(f, m.By)
 	case foldermsg.Unsynced:
 		f.journal.failure, f.journal.failedThrough = m.Errno, f.journal.heard
 		g.changed.WakeAll()
@@ -423,7 +423,7 @@ func (g *gateway) send(n *node.Node, f *folder) {
 		if j.sent == j.last || mustWait && j.sent >= j.everSent || g.isBlocked(f) {
 			break
 		}
-		n.TellClient(f.servers[0], g.nextChange(f))
+		n.TellClient(f.servers[0], g.nextChange(n, f))
 	}
 	f.askSync(n, 0)
 	wasStalled := j.stalled

@@ -17,6 +17,8 @@ type Attributes struct {
 	Mode, Links, UID, GID uint32
 	Size                  int64
 	Atime, Mtime, Ctime   int64
+	// Moved is when a name of it was last changed or removed, by Now, or 0 (trails.go).
+	Moved int64
 	// Far is kept only in live folders.
 	Far abi.FarTimes
 	// Holes is at most the number of pages that take no room, less those that do beyond the end (holes.go).

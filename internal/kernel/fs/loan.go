@@ -191,7 +191,7 @@ func (b *borrowed) Deliver(n *node.Node, _ node.ID) {
 		sh.takeNameBack(n, b)
 	}
 	sh.loans, sh.loanStems = slices.Delete(sh.loans, i, i+1), slices.Delete(sh.loanStems, i, i+1)
-	sh.changed = max(sh.changed, b.Changed)
+	sh.changed = sh.changed.Later(b.Changed)
 	sh.waits.WakeAll()
 }
 

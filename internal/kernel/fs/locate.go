@@ -38,9 +38,9 @@ func (l *locator) step(t *node.Task, o *opened) error {
 		}
 		ask.Missing = err != nil || !e.exists() || e.Inode != o.Inode
 		if !ask.Missing {
-			// The name may have been given to the file again, unless that has not changed at all.
+			// The name may have been given to the file again, unless none of its names has moved.
 			a, known := s.peekAttributes(t.Node, o.Node)
-			l.done = known && a.Ctime <= o.Since
+			l.done = known && a.Moved <= o.Since
 		}
 		if l.done {
 			return nil

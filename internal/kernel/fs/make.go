@@ -164,7 +164,7 @@ func (p *Path) makeFile(t *node.Task, file NewFile) error {
 
 // beginDirectory gives a new directory its shard.
 func (s *state) beginDirectory(n *node.Node, made Ref, in *inode, parent Entry) {
-	in.directory.stamped = in.Mtime
+	in.directory.stamped = n.Now()
 	sh := newShard(made)
 	sh.put(n, sh.slot(n, ".."), parent)
 	s.shards.Set(made.Inode, sh)

@@ -47,7 +47,7 @@ func (f *regular) Pack(n *node.Node) caps.Luggage {
 	}
 	in := s.inodes.Get(r.Inode)
 	if in.Storing {
-		in.noteStores(in.object.TakeStoreTime())
+		in.noteStores(n, in.object.TakeStoreTime())
 	}
 	attributes := in.Attributes
 	attributes.Number = attributes.stat(r).Ino

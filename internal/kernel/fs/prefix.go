@@ -286,7 +286,7 @@ func (sh *shard) takePrefixBack(n *node.Node, b *borrowedPrefix) *loan {
 
 // recallIdlePrefixes is for a lookup whose class cannot be granted. Loans have no timer, so one might stand in its way for good.
 func (sh *shard) recallIdlePrefixes(n *node.Node) {
-	if len(sh.prefixes) > 0 && n.Date()-sh.changed > calmDirectory {
+	if len(sh.prefixes) > 0 && n.Now()-sh.changed.At > calmDirectory {
 		sh.recall(n, sh.prefixes...)
 	}
 }

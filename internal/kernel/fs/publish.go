@@ -22,7 +22,7 @@ const clockTick = 10 * node.Millisecond
 type publish struct {
 	Dir Ref
 	// Lent is the time of the change, if it was made under a loan that has not gone back.
-	Lent int64
+	Lent node.Stamp
 	News *polled
 }
 
@@ -30,7 +30,7 @@ func (r *publish) Serve(t *node.Task) (any, error) {
 	n := t.Node
 	if r.News == nil {
 		sh, _ := part.Of(n).shard(n, r.Dir) // a top is never removed
-		r.News = &polled{Dir: r.Dir.Inode, Shard: n.ID, Changed: max(sh.changed, r.Lent), Subdirs: sh.subdirs, Busy: true}
+		r.News = &polled{Dir: r.Dir.Inode, Shard: n.ID, Changed: sh.changed.Later(r.Lent), Subdirs: sh.subdirs, Busy: true}
 		sh.subdirs = 0
 	}
 	if home := r.Dir.Inode.Home; home != n.ID {

@@ -197,15 +197,15 @@ func (r Remains) Xattrs(f Node) []Xattr {
 func (r Remains) withLatestTimes(f Ref, in *inode) Attributes {
 	a := in.Attributes
 	if a.Storing {
-		a.noteStores(vm.SalvageStoreTime(r, a.Object))
+		a.noteStores(r[f.Inode.Home], vm.SalvageStoreTime(r, a.Object))
 	}
 	if in.directory == nil {
 		return a
 	}
 	latest := in.directory.stamped
-	note := func(changed, onHost int64) {
-		if changed > latest {
-			latest, a.Mtime = changed, cmp.Or(onHost, changed)
+	note := func(changed node.Stamp, onHost int64) {
+		if changed.At > latest {
+			latest, a.Mtime = changed.At, cmp.Or(onHost, changed.Date)
 		}
 	}
 	for _, home := range in.directory.changing {

@@ -35,7 +35,7 @@ type shard struct {
 	// reported is set while the directory's inode knows that it must ask here for what follows.
 	reported bool
 	group    inheritedGroup
-	changed  int64
+	changed  node.Stamp
 	// changedOnHost, unless it is 0, is the time that a live folder's host has given that change.
 	changedOnHost int64
 	subdirs       int32 // added since it last asked

@@ -60,7 +60,7 @@ func (in *inode) collectStores(t *node.Task, name node.Name, ask *node.Ask) erro
 	}
 	stores, err := in.object.Protect(t, ask)
 	if err == nil {
-		in.noteStores(stores.Last)
+		in.noteStores(t.Node, stores.Last)
 		in.Holes = stores.Holes
 	}
 	if stores.Last != 0 && in.live != nil {
@@ -71,9 +71,12 @@ func (in *inode) collectStores(t *node.Task, name node.Name, ask *node.Ask) erro
 
 // noteStores takes in the time of the last store, or 0 if there was none. No time has been set since that
 // store, but a write may have followed it.
-func (a *Attributes) noteStores(at int64) {
+func (a *Attributes) noteStores(n *node.Node, at int64) {
 	if a.Storing = false; at == 0 {
 		return
+	}
+	if n.IsAhead(a.Ctime) && !n.IsAhead(at) {
+		a.Ctime = at
 	}
 	if setAhead := a.Mtime > a.Ctime; setAhead || a.Mtime < at {
 		a.Mtime = at

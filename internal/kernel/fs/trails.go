@@ -24,7 +24,7 @@ type Location struct {
 	Name string
 }
 
-// A Sighting is where a file was found, by a walk that began at the date Since.
+// A Sighting is where a file was found, by a walk that began at Since, by Now.
 type Sighting struct {
 	Location
 	Since int64
@@ -42,7 +42,7 @@ func (l Location) inVolume() trailName { return trailName{l.Dir.Inode, strings.C
 // A trailStep is the rename of a name, or its removal if it has no To.
 type trailStep struct {
 	From, To trailName
-	Date     int64
+	At       int64
 	// Sole says that the file has never had a second name, so the step stands for all earlier ones too.
 	Sole bool
 }
@@ -58,7 +58,7 @@ const (
 type longTrail struct {
 	bytes     int   // counted in the kernel's nameHistory
 	compacted int   // the length after the last compaction
-	lostUntil int64 // the date of the last step that was dropped for want of memory
+	lostUntil int64 // the time of the last step that was dropped for want of memory
 }
 
 // nameHistory is what a kernel remembers beyond its inodes.
@@ -69,12 +69,13 @@ type nameHistory struct {
 
 var nameHistoryPart = node.NewPart(func(*node.Node) *nameHistory { return new(nameHistory) })
 
-// noteTrail follows a rename, and goes before a removal is counted. Ctime must be the date of either.
+// noteTrail follows a rename, and goes before a removal is counted. ChangeTime must have been taken for either.
 func (in *inode) noteTrail(n *node.Node, from, to Location) {
 	if in.directory != nil {
 		return
 	}
-	step := trailStep{From: from.inVolume(), To: to.inVolume(), Date: in.Ctime, Sole: in.Links == 1 && !in.lostName}
+	in.Moved = n.Now()
+	step := trailStep{From: from.inVolume(), To: to.inVolume(), At: in.Moved, Sole: in.Links == 1 && !in.lostName}
 	if step.Sole {
 		// Of two renames in a row, the inode may hear of the second first.
 		overtaken := len(in.trail) > 0 && in.trail[0].From == step.To && in.trail[0].To != step.From
@@ -105,7 +106,7 @@ func (in *inode) keepTrail(n *node.Node) {
 	long.bytes += grown
 	history.trailBytes += grown
 	if most := n.Config.Cores[n.ID].MostBuffered(); most > 0 && uint64(history.trailBytes) > most && len(in.trail) > stepsInInode {
-		lost := in.trail[len(in.trail)-stepsInInode-1].Date
+		lost := in.trail[len(in.trail)-stepsInInode-1].At
 		in.cutTrail(n)
 		in.longTrail = &longTrail{lostUntil: lost}
 	}
@@ -146,7 +147,7 @@ func compactTrail(steps []trailStep) (needed []trailStep) {
 	return needed
 }
 
-// askTrail answers with the trailEnd of a name that a file had at the date Since.
+// askTrail answers with the trailEnd of a name that a file had at the time Since.
 type askTrail struct {
 	File  node.Name
 	From  trailName
@@ -172,7 +173,7 @@ func (a askTrail) Serve(t *node.Task) (any, error) {
 		return nil, abi.ENOMEM
 	}
 	end, moved := a.follow(in.trail)
-	mayHaveForgotten := len(in.trail) >= stepsInInode && in.trail[0].Date > a.Since
+	mayHaveForgotten := len(in.trail) >= stepsInInode && in.trail[0].At > a.Since
 	end.Removed = end.Removed || in.Links == 0 || a.Missing && !moved && mayHaveForgotten
 	return end, nil
 }
@@ -181,7 +182,7 @@ func (a askTrail) follow(steps []trailStep) (_ trailEnd, moved bool) {
 	at := a.From
 	for _, step := range steps {
 		switch {
-		case step.Date <= a.Since, step.From != at && !step.Sole:
+		case step.At <= a.Since, step.From != at && !step.Sole:
 		case step.To == trailName{}:
 			return trailEnd{at, true}, moved
 		default:

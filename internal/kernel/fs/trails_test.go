@@ -11,7 +11,7 @@ func TestACompactedTrailGivesTheSameEnds(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var whole, compact []trailStep
 	for date := range int64(300) {
-		step := trailStep{From: names[random.IntN(3)], To: names[random.IntN(4)], Date: date + 1}
+		step := trailStep{From: names[random.IntN(3)], To: names[random.IntN(4)], At: date + 1}
 		whole, compact = append(whole, step), compactTrail(append(compact, step))
 		for since := range date + 1 {
 			for _, name := range names[:3] {
@@ -29,9 +29,9 @@ func TestANameThatComesAndGoesTakesOneStep(t *testing.T) {
 	t.Parallel()
 	var trail []trailStep
 	for date := range int64(100) {
-		trail = append(trail, trailStep{From: trailName{Name: "lock"}, Date: date})
+		trail = append(trail, trailStep{From: trailName{Name: "lock"}, At: date})
 	}
-	if got := compactTrail(trail); len(got) != 1 || got[0].Date != 99 {
+	if got := compactTrail(trail); len(got) != 1 || got[0].At != 99 {
 		t.Errorf("the trail is %+v", got)
 	}
 }

@@ -143,7 +143,7 @@ func RefusedPath(refusal abi.Errno) Path { return Path{refusal: refusal} }
 
 func (p *Path) start(t *node.Task) error {
 	from, mount, entered := directory(p.caller.Cwd), p.caller.CwdMount, true
-	p.since = t.Node.Date()
+	p.since = t.Node.Now()
 	switch {
 	case p.refusal != 0:
 		return p.refusal

@@ -44,6 +44,13 @@ func (n *Node) learnTime(time, date int64) {
 // BeginWindow takes in a log entry's date and randomness.
 func (n *Node) BeginWindow(now int64, seed uint64) {
 	time := n.host.advance(now - n.calendar.set)
+	if begins := max(time, n.Now()); n.isOutdated(begins, n.DateAt(begins)) {
+		date := now
+		if n.Date() <= now+dateSlack { // it is only the monotonic time that has leapt
+			date = max(now, n.Date())
+		}
+		n.jumpDate(date - begins)
+	}
 	n.learnTime(time, max(now, n.dateAfter(time-n.Now())))
 	n.calendar.leads = n.calendar.ahead > n.calendar.set
 	n.random ^= seed

@@ -5,7 +5,11 @@ import "rookery/internal/machine"
 // A kernel has two clocks, as Linux has. Each window logs the date, and how far that has been set, which gives
 // the monotonic clock. Each clock follows its own logged time, and rides on every message.
 //
-// Invariant: neither clock goes back, and both are the same until a host's clock is set.
+// On one host the date follows that host's clock, also backwards, as on Linux. On several, whose logs may disagree for
+// as long as a link is down, the latest date wins, and one that is set back leaves a lead.
+//
+// Invariant: both clocks are the same until a host's clock is set. The monotonic one never goes back, so it is the
+// one by which events are ordered. The date does only on one host, by more than dateSlack, and to what has been logged.
 
 // calendar is what a kernel keeps of the date.
 type calendar struct {
@@ -32,8 +36,23 @@ const (
 	Uptime
 )
 
-// Date is CLOCK_REALTIME, in Unix nanoseconds. Like Now, it never goes back and is never behind that of a message.
-func (n *Node) Date() int64 { return n.Now() + n.calendar.ahead }
+// Date is CLOCK_REALTIME, in Unix nanoseconds. Unless it is set back, it is never behind that of a message.
+func (n *Node) Date() int64 { return n.DateAt(n.Now()) }
+
+// DateAt is the date at a time of Now, had it always been set as it is.
+func (n *Node) DateAt(time int64) int64 { return time + n.calendar.ahead }
+
+// IsAhead reports whether a date has yet to come. If it is that of a past event, the date has been set back since.
+func (n *Node) IsAhead(date int64) bool { return date > n.Date()+dateSlack }
+
+// DateGoesBack reports whether the date follows a clock that is set back. Otherwise it runs slow.
+func (n *Node) DateGoesBack() bool { return n.Config != nil && !n.Config.ManyHosts }
+
+// isOutdated reports whether a kernel can have this date, at a time of Now, only from before the clock was set back.
+// A message is logged after it was sent, and by the same clock, so the last window always knows better than a message.
+func (n *Node) isOutdated(time, date int64) bool {
+	return date > max(time, n.host.time)+n.calendar.set+dateSlack && n.DateGoesBack()
+}
 
 // Read returns the time by a clock.
 func (n *Node) Read(c Clock) int64 {
@@ -52,10 +71,7 @@ func (n *Node) DateJumps() uint64 { return n.calendar.jumps }
 // NoteDateSet tells how far the date of the next window has been set forward, in all.
 func (n *Node) NoteDateSet(by int64) { n.calendar.set = by }
 
-// LearnDate makes the date no earlier than one that the chip is known to have had.
-func (n *Node) LearnDate(date int64) { n.learnTime(n.Now(), date) }
-
-// dateAfter is the least that Date will show once Now has moved on by step. Where the date is set back, it goes on
+// dateAfter is the least that Date will show once Now has moved on by step. Where it has a lead, it goes on
 // at the full rate until the kernel hears of that. Then it runs slow, and stands still while nothing waits.
 func (n *Node) dateAfter(step int64) int64 {
 	switch {
@@ -70,10 +86,14 @@ func (n *Node) dateAfter(step int64) int64 {
 func (n *Node) setDateAhead(ahead int64) {
 	c := &n.calendar
 	c.ahead, c.leastAhead = ahead, min(c.leastAhead, ahead)
-	if ahead-c.leastAhead < noticedJump {
-		return
+	if ahead-c.leastAhead >= noticedJump {
+		n.jumpDate(ahead)
 	}
-	c.leastAhead = ahead
+}
+
+func (n *Node) jumpDate(ahead int64) {
+	c := &n.calendar
+	c.ahead, c.leastAhead = ahead, ahead
 	c.jumps++
 	for _, t := range n.timers {
 		if t.task.byDate {

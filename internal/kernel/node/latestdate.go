@@ -2,7 +2,7 @@ package node
 
 import "rookery/internal/codec"
 
-// Once the date has been set back, kernels that exchange no messages have different leads: one has never seen the later
+// Once the date of several hosts has been set back, kernels that exchange no messages have different leads: one has never seen the later
 // date, another stands still, and a third runs for a timer. So a kernel's date may jump with any message, and whoever
 // compares it with a host's clock must first learn the latest of all. That one runs no faster than real time until
 // the date is set again.
@@ -37,6 +37,9 @@ func (m setForward) Deliver(n *Node, _ ID) {
 
 // ReviewDate follows a window's messages, since one of those may show that all kernels have been told of a setting already.
 func (n *Node) ReviewDate() {
+	if n.DateGoesBack() {
+		return
+	}
 	set, o := n.calendar.set, &n.calendar.others
 	o.ceiling, o.told = max(o.ceiling, n.dateAheadOfLog()), min(o.told, set)
 	if set > o.told+dateSlack {
@@ -58,7 +61,7 @@ type LatestDate struct {
 // Step returns ErrWait or nil.
 func (l *LatestDate) Step(t *Task) error {
 	n, o := t.Node, &t.Node.calendar.others
-	if l.done || l.round.Len() == 0 && max(o.ceiling, n.dateAheadOfLog()) <= n.calendar.set+dateSlack {
+	if l.done || n.DateGoesBack() || l.round.Len() == 0 && max(o.ceiling, n.dateAheadOfLog()) <= n.calendar.set+dateSlack {
 		l.done = true
 		return nil
 	}

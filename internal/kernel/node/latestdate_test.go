@@ -17,6 +17,7 @@ type datedChip struct {
 
 func newDatedChip(kernels int) *datedChip {
 	c := &datedChip{Chip: nodetest.New(kernels), now: 100 * hour}
+	c.Nodes[0].Config.ManyHosts = true
 	c.Receive = func(link nodetest.Link, payload []byte) {
 		c.messages++
 		c.window(link.To, func(n *node.Node) { n.Receive(link.From, payload) })

@@ -49,6 +49,8 @@ type Options struct {
 	Lossy bool
 	// Skews makes Chaos set the instances' clocks too. Machines must then keep their timers going.
 	Skews bool
+	// OneHost lets the clock of a machine go back with the date, as far as that does.
+	OneHost bool
 	// Links makes Chaos break single links too.
 	Links bool
 	// Hangs makes Chaos hang the syncs of a chip that is Gated, for long enough that logs are copied. Blackouts are then rarer.
@@ -117,6 +119,8 @@ type Chip struct {
 	net   network
 	// busy is the time that the machines have taken in this event.
 	busy int64
+	// setBack is how far Skew has set the date back, in all.
+	setBack time.Duration
 	// furthestAhead is the greatest skew that there has been.
 	furthestAhead time.Duration
 	// coreFree is when the core of Options.EventCost has done all that is waiting for it.

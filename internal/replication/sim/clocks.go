@@ -10,8 +10,11 @@ import (
 // instances that differ are worse than anything that one wrong clock can do.
 func (c *Chip) Skew(ahead time.Duration, ids ...int) {
 	c.furthestAhead = max(c.furthestAhead, ahead)
-	for _, id := range ids {
+	for i, id := range ids {
 		in := c.instances[id]
+		if i == 0 {
+			c.setBack += max(0, in.skew-ahead)
+		}
 		if in.skew = ahead; in.process != nil {
 			in.process.stepSoon()
 		}
@@ -41,12 +44,12 @@ func (m *monkey) strikeClocks() {
 	m.Skew(ahead, ids...)
 }
 
-// checkClock holds a machine to the rules of time: its clock never goes back, and is never further ahead than some
-// host's has been.
+// checkClock holds a machine to the rules of time: its clock goes back only with that of its one host, and is never further
+// ahead than some host's has been.
 func (h *history) checkClock(s *shadow, m machine.Machine) {
 	const slack = 500 * time.Millisecond // ticks move a clock on within a window
 	c, clock := h.chip, m.Clock()
-	if clock < s.clock {
+	if clock < s.clock && !(c.opts.OneHost && time.Duration(s.clock-clock) <= c.setBack+slack) {
 		h.failf("the clock of kernel %d went back by %v", s.id, time.Duration(s.clock-clock))
 	}
 	if lead := time.Duration(clock - c.now - c.busy); lead > c.furthestAhead+slack {

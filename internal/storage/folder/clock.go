@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -9,7 +10,7 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// A clock turns this machine's times into the chip's, and back.
+// A clock turns this machine's times into the chip's, and back. On a chip's only host it leaves them as they are.
 type clock struct {
 	// offset is how far this machine is taken to be ahead, and least how far it is known to be.
 	offset, least int64
@@ -52,6 +53,18 @@ func (c *clock) measure(date int64, asked, answered time.Time) {
 	} else if !fits(c.offset) || c.offset < least { // one that is too low would date a fresh edit in the future
 		c.offset = most
 	}
+}
+
+// noticeSetting goes before a change. None seems to arrive before it was sent, unless a clock has been set since the two were compared.
+func (s *server) noticeSetting(ctx context.Context, sentAt int64) error {
+	if s.config.DatesChip || sentAt == 0 {
+		return nil
+	}
+	now := s.config.Now()
+	if s.clock.mayBePresent(time.Duration(s.clock.toHost(sentAt) - now.UnixNano())) {
+		return nil
+	}
+	return s.setClock(ctx, sentAt, now, true)
 }
 
 // mostAhead is how far ahead of this machine's clock a time can be, and still be taken for the chip's present.

@@ -446,6 +446,9 @@ func (s *server) serve(ctx context.Context, request any) error {
 		}
 		return s.check(ctx, m)
 	case foldermsg.Change:
+		if err := s.noticeSetting(ctx, m.SentAt); err != nil {
+			return err
+		}
 		err := s.change(ctx, m)
 		if s.applied == s.syncWanted || len(s.dirty.files) >= descriptorShare()/2 {
 			s.startSync()
@@ -579,7 +582,9 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 func (s *server) setClock(ctx context.Context, date int64, asked time.Time, keepShift bool) error {
 	now := s.config.Now()
 	s.clock.skew = time.Until(now).Round(100 * time.Millisecond)
-	s.clock.measure(date, asked, now)
+	if !s.config.DatesChip {
+		s.clock.measure(date, asked, now)
+	}
 	shift := foldermsg.Shift(s.clock.offset)
 	if !s.serving || shift == s.clock.shift || shift > s.clock.shift && keepShift {
 		return nil

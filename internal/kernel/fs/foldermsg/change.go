@@ -127,6 +127,8 @@ type Change struct {
 	Afresh bool
 	// Dispensable says that a guest had removed File. If the server has no descriptor of it, the Result names no file.
 	Dispensable bool
+	// SentAt is the date at which the gateway sent it, or 0.
+	SentAt int64
 	// MadeAt, in a change that is sent again, is when an earlier server said that it had met nothing of the host's. Otherwise it is 0.
 	MadeAt int64
 	// LeftCtime goes with MadeAt. It is the Ctime in which the latest such server left File, by the host's own clock, or 0.

@@ -116,7 +116,7 @@ type Date struct {
 	Now int64
 	// Mounts is how many the gateway has, of all jobs and folders.
 	Mounts int
-	// KeepShift says that a job has the folder, and that no new one is about to. The Shift must not rise then, since
+	// KeepShift says that a job has the folder. The Shift must not rise then, since
 	// a source would seem older than a target whose time the job has read already.
 	KeepShift bool
 }

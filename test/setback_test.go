@@ -1,0 +1,77 @@
+package test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/harness/rig"
+)
+
+// eachClock runs a test on a chip's only host, and on the one of three whose clock the date does not follow.
+func eachClock(t *testing.T, test func(t *testing.T, chip *rig.Chip, alone bool)) {
+	t.Run("one host", func(t *testing.T) {
+		t.Parallel()
+		test(t, up(t, 3), true)
+	})
+	t.Run("one of three", func(t *testing.T) {
+		t.Parallel()
+		hosts, running := hostsInOneChip(t, 3)
+		test(t, hosts[0], false)
+		run(t, on(t, hosts[0], "down"))
+		for _, host := range running {
+			host.ends(0)
+		}
+	})
+}
+
+func TestARunningJobDatesItsOutputsByAClockThatWasSetBack(t *testing.T) {
+	t.Parallel()
+	eachClock(t, func(t *testing.T, chip *rig.Chip, alone bool) {
+		dir := t.TempDir()
+		skew(t, chip, time.Hour)
+		job := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", ": >first; sync first; echo made; read go; : >target"))
+		job.await("made")
+		skew(t, chip, 0)
+		onHost(t, dir, "touch -d '-1 second' before")
+		if job.enter("go\n"); alone {
+			job.ends(0)
+		} else {
+			job.ends(0, "a clock was set while the job ran")
+		}
+		expect(t, "the files, oldest first", onHost(t, dir, "touch edit; ls -tr | xargs"), "before target edit first\n")
+	})
+}
+
+func TestASecondJobMovesNoTimesUnderTheFirst(t *testing.T) {
+	t.Parallel()
+	eachClock(t, func(t *testing.T, chip *rig.Chip, _ bool) {
+		dir := t.TempDir()
+		onHost(t, dir, "mkdir src; touch -d @1000 target; touch -d @1060 src/edit")
+		skew(t, chip, -time.Hour)
+		job := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", "old=$(stat -c %Y target); echo seen; read go; echo $(($(stat -c %Y src/edit) - old))"))
+		job.await("seen")
+		skew(t, chip, 0)
+		run(t, on(t, chip, "exec", "--dir", dir, "true"))
+		job.enter("go\n")
+		expect(t, "the seconds from the target to the edit", strings.TrimPrefix(job.ends(0), "seen\n"), "60\n")
+	})
+}
+
+func TestCachedFilesKeepTheirDistancesAfterTheClockIsSetBack(t *testing.T) {
+	t.Parallel()
+	eachClock(t, func(t *testing.T, chip *rig.Chip, _ bool) {
+		dir := t.TempDir()
+		inside := func(script string) string { return run(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", script)) }
+		onHost(t, dir, "mkdir src out; touch -d @10000 out/target; touch -d @10060 src/edit")
+		skew(t, chip, 10*time.Minute)
+		inside("stat src/edit out/target")
+		skew(t, chip, 0)
+		inside("cp -p src/edit out/copy")
+		onHost(t, dir, "chmod +x out/target")
+		const times = "stat -c %.9Y out/target src/edit out/copy"
+		const want = "10000.000000000\n10060.000000000\n10060.000000000\n"
+		expect(t, "the times on the host", onHost(t, dir, times), want)
+		expect(t, "the times in a job", inside(times), want)
+	})
+}
