@@ -11,11 +11,14 @@ import (
 	"slices"
 	"sync"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/limits"
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/chip/supervisor"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
@@ -142,11 +145,11 @@ func (s Share) open(state string) (c *Chip, err error) {
 	c, err = Open(state)
 	isNew := errors.Is(err, statedir.ErrNoChip)
 	if isNew {
-		if c, err = plan(state, s.Options, instance.Power); err == nil {
+		if c, err = plan(state, s.Options, hostnet.Power); err == nil {
 			c.Here, c.OwnMemory, c.archive, c.succeeds = s.Here, c.HostMemory[0], s.Archive, s.Succeeds
 		}
 	} else if err == nil {
-		err = errors.Join(cmp.Or(c.CheckBuild(), instance.CheckMembership(c.Instances()), s.agreesWith(c)), limits.Check(c.Description))
+		err = errors.Join(cmp.Or(c.CheckBuild(), hostnet.CheckMembership(c.Instances()), s.agreesWith(c)), limits.Check(c.Description))
 	}
 	if err != nil {
 		return nil, err
@@ -185,7 +188,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, err
 	}
 	if c.Founders == nil { // the folder may have waited to join another chip
-		return c, errors.Join(instance.ForgetMembership(c.Instances()), hostfile.Remove(c.voteFile()), instance.ForgetUnborn(c.State))
+		return c, errors.Join(hostnet.ForgetMembership(c.Instances()), hostfile.Remove(c.voteFile()), instance.ForgetUnborn(c.State))
 	}
 	c.Moves = c.Instances().Moves // it may have learnt some since it last started
 	c.noteMoves(s.Description.Hosts)
@@ -193,7 +196,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, err
 	}
 	if r := c.Membership(); r.Len() > 0 {
-		_ = instance.SaveMembership(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
+		_ = hostnet.SaveMembership(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
 	}
 	return c, nil
 }
@@ -247,7 +250,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 		}
 	} else {
 		if c, err = o.enrol(ctx, waiting); err == nil {
-			err = instance.BeginMembership(c.Instances())
+			err = hostnet.BeginMembership(c.Instances())
 		}
 		if s.Succeeds {
 			c.Filed = s.Filed
@@ -269,7 +272,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	if opened := o.chip.Load(); c.Here != opened.Here || !config.SameNames(c.Hosts, opened.Hosts) {
 		return nil, errEnrolled
 	}
-	var st *controller
+	var st *controller.Controller
 	if len(c.Hosts) >= replica.LeastHosts {
 		if st, err = newController(&c, o.process, slices.Contains(flags, process.FirstFlag), cmp.Or(s.HostMemory, limits.HostMemory()), s.Say); err != nil {
 			return nil, err
@@ -281,7 +284,12 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	o.controller.Store(st)
 	o.chip.Store(&c)
 	if st != nil {
-		st.run(open, slices.Contains(flags, process.FirstFlag))
+		st.Start(open)
+		go c.keepPools(open, st, slices.Contains(flags, process.FirstFlag))
+		go c.standSentry(open, func() bool { // it takes more than one host out to block a kernel
+			layout := c.Layout()
+			return len(st.HeardMembers(layout)) < len(layout.Members())-1
+		})
 		go c.followMoves(open, s.Description.Hosts)
 	}
 	remake := sync.OnceFunc(func() { c.Store.Remake(c.ImageName, c.Image) }) // hosts that share a store lose the image together
@@ -315,7 +323,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 }
 
 // watch returns when ctx is done or the chip has been taken down, or with the reason why this host must stop.
-func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool) (err error) {
+func (s Share) watch(ctx context.Context, c *Chip, st *controller.Controller, founded bool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.keepUnmixed(ctx, s.Say)
@@ -354,10 +362,10 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 		}
 	}()
 	_ = wait.Until(ctx, func() bool { // both ends are good ones
-		if st != nil && st.isReplaced() {
+		if st != nil && st.IsReplaced() {
 			err = errors.Join(c.replacedError(), hostfile.Touch(c.replacedFile()))
 		} else if st != nil {
-			err = st.checkHistory(ctx)
+			err = c.checkHistory(ctx, st)
 		}
 		return err != nil || c.processes().IsDown() || !c.IsDescribed()
 	})

@@ -10,10 +10,12 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/wait"
@@ -70,7 +72,7 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 	r := c.Membership()
 	hosts, layout := c.AllHosts(), r.Layout()
 	list := make([]HostStatus, r.Hosts())
-	heartbeats := make([]*heartbeat, len(list))
+	heartbeats := make([]*controller.Heartbeat, len(list))
 	_ = parallel.Each(len(list), max(1, len(list)), func(host int) error {
 		s, wanted := &list[host], r.Wish(host).Wanted
 		*s = HostStatus{Host: hosts[host], Member: layout.IsMember(host), State: Removed, Kernels: []int{}}
@@ -110,7 +112,7 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 		return nil
 	})
 	for host, s := range list {
-		if ailment := consensusOn(host, heartbeats); ailment != "" && s.State == HostUp {
+		if ailment := controller.ConsensusOn(host, heartbeats); ailment != "" && s.State == HostUp {
 			list[host].State, list[host].Reason = Ailing, ailment
 		}
 	}
@@ -148,7 +150,7 @@ func (c *Chip) AddHost(ctx context.Context, h config.Host) (runs bool, err error
 	}
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	if _, err = c.peers().askRPCServer(ctx, host, rpc{Verb: greet}); errors.Is(err, instance.ErrRefused) {
+	if _, err = c.peers().askRPCServer(ctx, host, rpc{Verb: greet}); errors.Is(err, hostnet.ErrRefused) {
 		return false, err
 	}
 	// One that was waiting to be added closes its port for a moment as soon as it learns of that.
@@ -164,7 +166,7 @@ func (c *Chip) whoAnswers(ctx context.Context, address string) string {
 func (c *Chip) greetAt(ctx context.Context, address string) (_ greeting, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	caller := &Chip{Dir: statedir.Dir{Here: instance.Outside, Key: c.Key, Build: c.Build}}
+	caller := &Chip{Dir: statedir.Dir{Here: hostnet.Outside, Key: c.Key, Build: c.Build}}
 	caller.Hosts = []config.Host{{Name: address, Address: address}}
 	o, err := caller.ask(ctx, 0, rpc{Verb: greet})
 	if err != nil {
@@ -287,7 +289,7 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 func (c *Chip) hostLister(ctx context.Context) func() []HostStatus {
 	asked := time.Now()
 	return func() (list []HostStatus) {
-		if time.Since(asked) > censusEvery {
+		if time.Since(asked) > controller.CensusEvery {
 			list, asked = c.HostList(ctx), time.Now()
 		}
 		return list

@@ -6,11 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/controller"
+
 	"rookery/internal/control/chip/process"
 	"rookery/internal/machine"
 	"rookery/internal/parallel"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
+	"rookery/internal/tuning"
 )
 
 // The states that are seen from outside. The others are package instance's.
@@ -47,20 +51,22 @@ type Status struct {
 	Failures int `json:"failures"`
 	Bears    int `json:"bears"`
 	// Counters has, for a kernel that is being taken over, the last that any status showed.
-	Counters    Counters        `json:"counters"`
-	Faults      instance.Faults `json:"faults"`
-	Blocked     []Blocked       `json:"blocked"`
-	BrokenLinks []BrokenLink    `json:"broken_links"`
-	Clocks      Clocks          `json:"clocks"`
+	Counters    Counters       `json:"counters"`
+	Faults      hostnet.Faults `json:"faults"`
+	Blocked     []Blocked      `json:"blocked"`
+	BrokenLinks []BrokenLink   `json:"broken_links"`
+	Clocks      Clocks         `json:"clocks"`
 	// Queued counts the jobs that wait for cores or memory, once for each host on which they do. It and Jobs are nil unless
 	// every kernel has told its part.
 	Queued *machine.Queued `json:"queued"`
 	Jobs   *JobCounts      `json:"jobs"`
 	Usage  []HostUsage     `json:"usage"`
+	// Uses counts how often the living instances have used each short cut and rule.
+	Uses tuning.Uses `json:"uses"`
 	// Warnings say what is full.
 	Warnings []string `json:"warnings"`
 	// Durability is the one in force, which may be more than was asked for.
-	Durability instance.Durability `json:"durability"`
+	Durability hostnet.Durability `json:"durability"`
 	// Supervisor is its pid, or 0.
 	Supervisor int `json:"supervisor"`
 	// FolderServer is the pid of this host's, or 0.
@@ -104,30 +110,22 @@ type InstanceStatus struct {
 	seating      replica.Seating
 	waitsForRoom bool
 	verifiedAgo  time.Duration
+	uses         tuning.Uses
 	// onlyUnstocked says that it is CatchingUp for its host's files, and that its logs are Up.
 	onlyUnstocked bool
 }
 
 // Status asks every instance at once. It answers during any fault.
 func (c *Chip) Status(ctx context.Context) Status {
-	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, glance) })
+	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, controller.Glance) })
 }
 
 // Inspect is Status for one who may then take a disk away: each instance first reads its files back. That is too dear for polling.
 func (c *Chip) Inspect(ctx context.Context) Status {
-	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, readBack) })
+	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, controller.ReadBack) })
 }
 
-// A depth is how hard an instance looks at its disk before it gives its status.
-type depth uint8
-
-const (
-	glance   depth = iota // instance.Query
-	readBack              // instance.Inspect
-	verify                // instance.Verify
-)
-
-func (c *Chip) status(ctx context.Context, d depth) Status {
+func (c *Chip) status(ctx context.Context, d controller.Depth) Status {
 	hosts := make(chan []HostStatus, 1)
 	go func() { hosts <- c.feelHosts(ctx) }()
 	s := c.statusOfKernels(ctx, d)
@@ -140,9 +138,9 @@ func (c *Chip) status(ctx context.Context, d depth) Status {
 }
 
 // statusOfKernels asks only the instances. So a supervisor may call it, which would lose its own lock by looking at that.
-func (c *Chip) statusOfKernels(ctx context.Context, d depth) Status {
+func (c *Chip) statusOfKernels(ctx context.Context, d controller.Depth) Status {
 	all, own := c.query(ctx, c.All(), d), c.Kernels()
-	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability}
+	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Uses: tuning.Uses{}}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 	s.Clocks, s.BrokenLinks = clocksOf(all, len(c.Hosts) > 1), c.brokenLinks(all)
 	layout := c.Layout()
@@ -154,6 +152,7 @@ func (c *Chip) statusOfKernels(ctx context.Context, d depth) Status {
 		s.Kernels = append(s.Kernels, KernelStatus{ID: id, CoreType: c.Core(id).Type, Instance: -1, State: Leaderless})
 	}
 	for _, inst := range all {
+		s.Uses.Add(inst.uses)
 		for _, told := range inst.leads {
 			k, rival := &s.Kernels[told.ID], newest[told.ID]
 			if k.Instance >= 0 && cmp.Or(cmp.Compare(told.Epoch, rival.Epoch), cmp.Compare(told.Term, rival.Term)) <= 0 {
@@ -197,7 +196,7 @@ func (s Status) Ready() bool {
 }
 
 // query asks some instances, which are given in order.
-func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
+func (c *Chip) query(ctx context.Context, ids []int, d controller.Depth) []InstanceStatus {
 	list, version := make([]InstanceStatus, len(ids)), c.Layout().Version()
 	_ = c.byHost(ids, func(host int, share []int) error {
 		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
@@ -214,7 +213,7 @@ func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
 				s.leads, s.clockAhead = o.Instances[i].Leads, o.Instances[i].ClockAhead
 				s.detours, s.hostDetours, s.awaited = o.Instances[i].Detours, o.Detours, o.Instances[i].Awaited
 				s.lostFile, s.disk, s.verifiedAgo = o.Instances[i].LostFile, o.Disk, o.Instances[i].VerifiedAgo
-				s.seating, s.waitsForRoom = o.Instances[i].Seating, o.Instances[i].WaitsForRoom
+				s.seating, s.waitsForRoom, s.uses = o.Instances[i].Seating, o.Instances[i].WaitsForRoom, o.Instances[i].Uses
 			}
 			if s.State == instance.Up && s.seating.Version < version {
 				s.State = instance.CatchingUp
@@ -234,7 +233,7 @@ func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
 	return list
 }
 
-func (c *Chip) lookHere(ctx context.Context, ids []int, d depth) []sighting {
+func (c *Chip) lookHere(ctx context.Context, ids []int, d controller.Depth) []sighting {
 	list := make([]sighting, len(ids))
 	_ = parallel.Each(len(ids), 256, func(i int) error {
 		list[i] = c.lookAt(ctx, ids[i], d)
@@ -243,7 +242,7 @@ func (c *Chip) lookHere(ctx context.Context, ids []int, d depth) []sighting {
 	return list
 }
 
-func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
+func (c *Chip) lookAt(ctx context.Context, id int, d controller.Depth) (s sighting) {
 	s.InstanceStatus = InstanceStatus{ID: id, PID: c.Process(id).PID(), Dir: c.Instances().Dir(id)}
 	switch {
 	case s.PID == 0 && !c.Process(id).IsElsewhere():
@@ -255,9 +254,9 @@ func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
 		defer cancel()
 		ask := instance.Query
 		switch d {
-		case readBack:
+		case controller.ReadBack:
 			ask = instance.Inspect
-		case verify:
+		case controller.Verify:
 			ask = instance.Verify
 		}
 		told, err := ask(ctx, c.Instances(), id)
@@ -265,7 +264,7 @@ func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
 			told = instance.Status{State: Silent}
 		}
 		s.State, s.Reason, s.Leads, s.ClockAhead = told.State, told.Reason, told.Kernels, told.ClockAhead
-		s.Detours, s.Awaited, s.LostFile = told.Detours, told.Awaited, told.LostFile
+		s.Detours, s.Awaited, s.LostFile, s.Uses = told.Detours, told.Awaited, told.LostFile, told.Uses
 		s.Seating, s.WaitsForRoom, s.VerifiedAgo = told.Seating, told.WaitsForRoom, told.VerifiedAgo
 	}
 	return s
