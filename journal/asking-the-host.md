@@ -14,7 +14,9 @@ The other design hands the description to the folder's server, so that a stream 
 - `attach` could not repeat output that had gone into the journal and not the transcript.
 - Bytes are written behind, and a file's writes are merged on the way. So one road alone gives no order between two files.
 
-## What it does not end
+## What it did not end
+Both were ended later: see [another reader of stdin](another-reader-of-stdin.md#only-a-job-that-is-alone-hurries) and [a job's silence](a-jobs-silence.md).
+
 **[K25](bugs/K25-another-reader-of-stdin.md).** A read is exact only if it [waits for the host](another-reader-of-stdin.md). To make every read do so, `allowance.hasRoom` returns true. That was built, and timed.
 Milliseconds, in three runs in turn, with `exec` on three kernels and the default durability. The host had 32 cores and a load of 250, so only large ratios mean anything.
 

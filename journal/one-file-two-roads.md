@@ -41,3 +41,14 @@ Milliseconds, as the median of three runs on three kernels with `--durability cr
 | `exec --dir . >log`, 2,000 writes | 556 | 334 |
 | the same with `log` open by name | 865 | 9,023 |
 | `exec --dir . >log`, making and removing 500 files | 2,630 | 3,486 |
+
+## A second search
+Twelve more scripts were run with and without Rookery, on three kernels. They mixed an output and its name under seeks, truncation, `/dev/stdout`, `sort -o` and `tar`; stdout and stderr opened apart; stdin and its name; `<>f >&0`; and jobs one after another.
+A thirteenth has two jobs and the host append to one file, by stdout, stderr and name, through kills: `TestTwoJobsAndTheHostAppendToOneFileByBothRoads`. Two differed.
+
+| what | outcome |
+|---|---|
+| The host moves an output's file into the folder while the job runs. Reads by name then missed the last line in 10 rounds of 30 | Mended. A stream that had no name in the folders got no alias. Now each that is a file has one, so `>/tmp/log` costs a lookup what `>log` does |
+| Another job reads the name | [Open](bugs/st1-another-job-misses-output.md) |
+
+Handing the description to the folder's server was judged again, and [again not built](asking-the-host.md#the-folders-road). The client's road would stay for pipes, terminals and files outside the folders, so it would only add code.

@@ -83,36 +83,69 @@ func hostsReader() *exec.Cmd {
 	return exec.Command("perl", "-e", "while (sysread STDIN, $b, 8) { print $b; select undef, undef, undef, rand 0.0004 }")
 }
 
-// A splice may put its bytes back, so it does not wait for the client, which is stopped.
-func TestBytesThatTwoReadersGotFailTheCommand(t *testing.T) {
+// The client is stopped, so it can neither recall what it has sent ahead, nor move the offset. The job's call must not return meanwhile.
+func TestACopyFromStdinWaitsForAStoppedClient(t *testing.T) {
 	t.Parallel()
-	const splice = "76" // on riscv64
-	chip, pipe := up(t, 3), pipeOf(t, counted(4))
-	s := begin(t, reading(pipe, on(t, chip, "exec", "sh", "-c", "head -c 2; "+awaitGo+"; perl -e 'syscall "+splice+", 0, 0, 1, 0, 2, 0'; touch /tmp/read")))
-	s.await("1\n")
-	s.stop()
-	nextBytes(t, pipe, 2)
-	run(t, on(t, chip, "exec", "sh", "-c", "touch /tmp/go; until [ -e /tmp/read ]; do sleep 0.02; done"))
-	s.resume()
-	s.ends(125, "the same bytes")
-	expect(t, "what is left", nextBytes(t, pipe, 9), "3\n4\n")
+	const splice, sendfile = "76, 0, 0, 1, 0, 2, 0", "71, 1, 0, 0, 2" // on riscv64
+	chip := up(t, 3)
+	for _, to := range []string{"", " >/tmp/f; cat /tmp/f"} {
+		for kind, input := range sharedInputs(t, counted(4)) {
+			call := map[string]string{"a pipe": splice, "a file": sendfile}[kind]
+			s := begin(t, reading(input, on(t, chip, "exec", "sh", "-c", `head -c 2; perl -e 'syswrite STDERR, "ready"; select undef, undef, undef, 0.02 until unlink "/tmp/go";
+				mkdir "/tmp/calling"; syscall `+call+`; mkdir "/tmp/returned"'`+to)))
+			s.awaitSaid("ready")
+			s.stop()
+			expect(t, "what the host has of "+kind, nextBytes(t, input, 2), "2\n")
+			run(t, on(t, chip, "exec", "sh", "-ec", "touch /tmp/go; until rmdir /tmp/calling 2>/dev/null; do sleep 0.02; done; sleep 0.5; [ ! -e /tmp/returned ]"))
+			s.resume()
+			expect(t, "what the job has", s.ends(0), "1\n3\n")
+			expect(t, "what is left", nextBytes(t, input, 9), "4\n")
+			run(t, on(t, chip, "exec", "rmdir", "/tmp/returned"))
+		}
+	}
 }
 
-// The job has used its allowance up by the time that the host reads.
-func TestNoByteOfStdinGoesToTwoReadersInSilence(t *testing.T) {
+// The job never reads again, so only its end could move the offset.
+func TestAReadOfTheHostsAfterTheJobsLastLosesNoByte(t *testing.T) {
+	t.Parallel()
+	chip, text := up(t, 3), counted(400000)
+	for kind, input := range sharedInputs(t, text) {
+		s := begin(t, reading(input, on(t, chip, "exec", "sh", "-c", "head -c 2; "+awaitGo)))
+		s.await("1\n")
+		taken := nextBytes(t, input, 2)
+		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+		expect(t, "all of "+kind, s.ends(0)+taken+nextBytes(t, input, 1<<30), text)
+	}
+}
+
+// The job reads flat out, and has done so for two seconds when the host reads.
+func TestNoByteOfStdinGoesToTwoReaders(t *testing.T) {
 	t.Parallel()
 	chip, text := up(t, 3), counted(3000000)
 	for kind, input := range sharedInputs(t, text) {
-		s := begin(t, reading(input, on(t, chip, "exec", "perl", "-e", `sub some { $n += sysread STDIN, $b, 1 for 1..30000 }
-			some; syswrite STDERR, "ready"; some until unlink "/tmp/go"; $n += $got while $got = sysread STDIN, $b, 1e6; print $n`)))
+		s := begin(t, reading(input, on(t, chip, "exec", "perl", "-e", `sub some { $n += sysread STDIN, $b, 1 for 1..600 }
+			$began = time; some; some until time > $began + 2; syswrite STDERR, "ready"; some until unlink "/tmp/go"; $n += $got while $got = sysread STDIN, $b, 1e6; print $n`)))
 		s.awaitSaid("ready")
 		taken := nextBytes(t, input, 2)
 		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
-		if s.cmd.Wait() != nil {
-			s.ends(125, "the same bytes")
-		} else {
-			expect(t, "what the job has of "+kind, s.stdout.String(), fmt.Sprint(len(text)-len(taken)))
-		}
+		expect(t, "what the job has of "+kind, s.ends(0), fmt.Sprint(len(text)-len(taken)))
+	}
+}
+
+// The other reader is the shell that has started the command, or a sibling, or opens a FIFO only later.
+func TestAScriptReadsStdinBesideAJobThatReadsFlatOut(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for _, script := range []string{
+		`{ reader <&3 >n 2>said & until [ -s said ]; do sleep 0.05 3<&-; done; read x <&3; echo $x >took; : >go; wait $!; } 3<f`,
+		`cat f | { exec 3<&0; reader 2>&1 >n | { read x; head -c 2 <&3 >took; : >go; cat; }; }`,
+		`mkfifo p; cat f >p & reader <p 2>&1 >n | { read x; head -c 2 <p >took; : >go; cat; }`,
+	} {
+		likeTheHost(t, chip, `yes x | head -c 40000000 >f
+			reader() { exec ${job:+$job --dir . --} perl -e 'sub some { $n += sysread STDIN, $b, 2 for 1..300 }
+				$began = time; some until time > $began + 2 || $n > 1e7; syswrite STDERR, "ready\n"; some until -e "go" || $n > 2e7; select undef, undef, undef, 0.02 until -e "go";
+				$n += $got while $got = sysread STDIN, $b, 1e6; print $n'; }
+			`+script+"; cat n took")
 	}
 }
 

@@ -43,6 +43,9 @@ END
 		// The file is stderr, or has its name in the folder only by a link, or an earlier job has made it.
 		`job 'for i in 1 2 3; do echo $i >&2; cat log; done' 2>log`,
 		`mkdir in; : >log; ln log in/link; exec 3>>log; cd in; job 'for i in 1 2 3; do echo $i; cat link >&2; done' 2>&1 >&3`,
+		// The host moves the file into the folder while the job runs.
+		`mkdir in; exec 3>log; cd in; job 'mkdir ready; until [ -e log ]; do sleep 0.02; done; for i in $(seq 30); do echo $i; wc -l <log >&2; done' 2>&1 >&3 &
+			until [ -e ready ]; do sleep 0.02; done; mv ../log .; wait $!`,
 		`mkfifo go; job 'echo made >log; echo; read x' <go | { exec 3>go; read x; job 'for i in 1 2 3; do echo $i; cat log >&2; done' 2>&1 >>log; echo >&3; }`,
 	} {
 		likeTheHost(t, chip, inFolder+script)

@@ -10,8 +10,8 @@
 
 **Test.** test/shared_input_test.go, and `spec/rivals`.
 
-**Cost.** Up to a second for each job, and a tenth of its time. A read now waits for a client that is stopped.
+**Second fix.** A job that had waited for a second went ahead of the host again, and so did every splice. Another reader that first came then got the same bytes, with 125.
+Now a job goes ahead only while [no other program can read](../another-reader-of-stdin.md#only-a-job-that-is-alone-hurries), and a splice or a `sendfile` waits as a read does.
+The tests are `TestNoByteOfStdinGoesToTwoReaders`, `TestAScriptReadsStdinBesideAJobThatReadsFlatOut` and `TestACopyFromStdinWaitsForAStoppedClient`.
 
-**Still open.** A job that reads faster than that goes ahead of the host again. Another reader that first comes in such a moment gets the same bytes, and the status is 125: see [test/open](../../test/open/K25-two-readers-get-the-same-bytes).
-Two programs that both read a large file to its end used to get separate parts of it even then.
-It repeats, and to wait in every read [was timed, and lost](../asking-the-host.md#what-it-does-not-end).
+**Cost.** A round trip for each read, while another program has the input open. A read waits for a client that is stopped.

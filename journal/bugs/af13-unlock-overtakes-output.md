@@ -26,5 +26,6 @@ It costs a message to the anchor for each such call, which so waits while that i
 
 **Third fix.** That wait ended once the client was five seconds behind. It no longer does: see [asking the host](../asking-the-host.md), and `TestAChangeOfANameWaitsForTheOutputOfAStoppedClient`.
 
-**Still open.** Output is not ordered before a write to a file that is open already: test/open/af13-change-overtakes-output. That entry says what it would cost.
-Nor is it before anything in the chip's own files, as in `/tmp`, or while the job has no client. What a job's terminal has yet to pass on does not count as printed.
+**Fourth fix.** A change through a descriptor or a mapping waits too: see [the job's silence](../a-jobs-silence.md), and test/output_order_test.go.
+
+**Limits.** Output is not ordered before anything in the chip's own files, as in `/tmp`, or while the job has no client. What a job's terminal has yet to pass on does not count as printed.

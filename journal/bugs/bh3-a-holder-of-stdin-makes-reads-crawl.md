@@ -8,4 +8,6 @@
 
 **Fix.** That fix is undone. `kcmp` would tell descriptions apart, but nothing tells a wrapper from a reader that has yet to read.
 
-**Test.** `TestAJobThatAloneReadsStdinNeedNotWait`. **Cost.** K25's 125 is back.
+**Test.** `TestAJobThatAloneReadsStdinNeedNotWait`. **Cost.** K25's 125 was back.
+
+**Since.** A wrapper [can be told](../another-reader-of-stdin.md#only-a-job-that-is-alone-hurries) by its being an ancestor that only waits.

@@ -2,7 +2,7 @@
 // (internal/kernel/job/claim.go), and a regular file (internal/kernel/job/inputoffset.go).
 //
 // The input has numbered bytes, which both read one at a time. The rival may read between any two system calls of the client.
-// The job waits for the client in each read, or else in any that it likes. Credit and the loss of a link are left out.
+// The job waits for the client in each read, unless that has told it that there is no rival. Hasty is a client that was wrong in that. Credit and the loss of a link are left out.
 //
 // Safety: in the end each byte has gone to one reader, or is left for the next, unless the command fails. It does not fail if every read has waited.
 package rivals
@@ -15,7 +15,7 @@ type Variant uint8
 // The variants.
 const (
 	Correct Variant = iota
-	// Hasty is correct too. Its job need not wait.
+	// Hasty has a job that need not wait. The command then fails if it must.
 	Hasty
 	// TrustTheLook believes that the input is still as the client has just seen it.
 	TrustTheLook

@@ -117,9 +117,11 @@ func Inherited() (all []message.Descriptor) {
 	return all
 }
 
-// isSameDescription is for two descriptors that look alike. It says yes where Linux will not tell.
-func isSameDescription(a, b int) bool {
+func isSameDescription(a, b int) bool { return sharesDescription(a, os.Getpid(), b) }
+
+// sharesDescription is for a descriptor of this process and one of any that look alike. It says yes where Linux will not tell.
+func sharesDescription(own, pid, theirs int) bool {
 	const compareFiles = 0
-	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(os.Getpid()), uintptr(os.Getpid()), compareFiles, uintptr(a), uintptr(b), 0)
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(os.Getpid()), uintptr(pid), compareFiles, uintptr(own), uintptr(theirs), 0)
 	return errno != 0 || order == 0
 }

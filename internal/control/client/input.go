@@ -36,6 +36,7 @@ type input struct {
 	detached  bool // by its first client
 	earlier   int64
 	typed     bool // each credit is good for one read: see message.Source
+	solitude  solitude
 
 	mu sync.Mutex
 	// recent is what has been read from offset on. It has all that the kernel may not have had, which is at most a window.

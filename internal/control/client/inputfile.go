@@ -58,7 +58,9 @@ func (f *inputFile) failure() error {
 func (s *session) moveOffset(ctx context.Context, m message.MoveOffset) {
 	if f := s.inputFile; f != nil && f.offset != nil {
 		if f.offset.follow(m.Own); m.Call != nil {
-			s.link.send(ctx, f.offset.call(*m.Call))
+			answer := f.offset.call(*m.Call)
+			answer.Alone = s.input.solitude.afterCall()
+			s.link.send(ctx, answer)
 		}
 	}
 }

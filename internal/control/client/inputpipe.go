@@ -18,6 +18,8 @@ const (
 	pipeCheckEvery = 10 * time.Millisecond
 	// turnRetry is the longest pause between two tries for the turn at a pipe.
 	turnRetry = 4 * time.Millisecond
+	// longestTurn is how long a job that keeps reading lets another client wait. Each new turn sends up to a window again.
+	longestTurn = 500 * time.Millisecond
 	// headSize is how much of the pipe such a check compares.
 	headSize = 4096
 	// bulkInput is how much a job reads before its pipe is widened. Linux bounds the size of all of a user's pipes together.
@@ -58,12 +60,14 @@ type inputPipe struct {
 	claim     *message.Claim
 	snatched  []byte
 	checkedAt time.Time
-	yieldedAt time.Time // when it last gave up its turn
-	recalling bool
-	stale     bool // the pipe no longer begins with ahead
-	doubt     doubt
-	some      bool // the pipe has had bytes for the job
-	over      bool
+	// turnAt is when it last began to send ahead, and claimedAt when the job last read.
+	turnAt, claimedAt time.Time
+	yieldedAt         time.Time // when it last gave up its turn
+	recalling         bool
+	stale             bool // the pipe no longer begins with ahead
+	doubt             doubt
+	some              bool // the pipe has had bytes for the job
+	over              bool
 }
 
 func (p *inputPipe) run(ctx context.Context) {
@@ -104,6 +108,8 @@ func (p *inputPipe) step(ctx context.Context) time.Duration {
 	if p.inherited != nil || room > 0 && !p.recalling {
 		if len(p.ahead) == 0 && (time.Since(p.yieldedAt) < 2*turnRetry || !p.peeker.takeTurn()) {
 			return 1 + rand.N(turnRetry)
+		} else if len(p.ahead) == 0 {
+			p.turnAt = time.Now()
 		}
 		p.findPlace()
 		p.answerClaim(ctx)
@@ -165,7 +171,7 @@ func (p *inputPipe) answerClaim(ctx context.Context) {
 		return
 	}
 	position := p.claim.Position
-	p.claim = nil
+	p.claim, p.claimedAt = nil, time.Now()
 	p.compareHead()
 	if size := int(min(position-p.position, int64(len(p.ahead)))); size > 0 && !p.stale {
 		p.bookmark.put(place{p.position, position})
@@ -181,7 +187,7 @@ func (p *inputPipe) answerClaim(ctx context.Context) {
 	} else if p.position == position {
 		p.confirmed = position
 	}
-	p.in.tell(ctx, message.Claimed{Position: position, Granted: p.position >= position})
+	p.in.tell(ctx, message.Claimed{Position: position, Granted: p.position >= position, Alone: p.in.solitude.afterCall()})
 }
 
 func (p *inputPipe) recall(ctx context.Context) {
@@ -207,7 +213,8 @@ func (p *inputPipe) check(ctx context.Context) {
 		p.in.tell(ctx, message.Consumed{Position: p.position})
 	}
 	p.compareHead()
-	if len(p.ahead) > 0 && !p.recalling && (p.stale || p.peeker.lockedByAnother(waiterByte)) {
+	busy := time.Since(p.claimedAt) < pipeCheckEvery && time.Since(p.turnAt) < longestTurn
+	if len(p.ahead) > 0 && !p.recalling && (p.stale || !busy && p.peeker.lockedByAnother(waiterByte)) {
 		p.recall(ctx)
 	}
 }

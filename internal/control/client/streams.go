@@ -70,7 +70,7 @@ func (s *session) describeOutputs() {
 func (s *session) nameFile(f *os.File) message.FileName {
 	var stat unix.Stat_t
 	_ = unix.Fstat(int(f.Fd()), &stat) // it has just succeeded
-	return message.FileName{Path: s.nameInJob(f), Device: stat.Dev, Inode: stat.Ino, Linked: stat.Nlink > 1}
+	return message.FileName{Path: s.nameInJob(f), Device: stat.Dev, Inode: stat.Ino}
 }
 
 // nameInJob is the path of an open file in one of the job's folders. Any other file has no path on the chip, and so is
@@ -89,6 +89,9 @@ func (s *session) nameInJob(f *os.File) string {
 }
 
 func (s *session) startInput(ctx context.Context, greeting *message.Attached, sameFile bool) {
+	if f, isFile := s.job.Stdin.(*os.File); isFile {
+		s.input.solitude.fd = int(f.Fd())
+	}
 	switch source := describeInput(s.job.Stdin); {
 	case source.Regular:
 		s.inputFile = newInputFile(s.job.Stdin.(*os.File), s.start.Input, greeting, sameFile)

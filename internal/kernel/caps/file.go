@@ -54,7 +54,7 @@ type Call struct {
 	// Hold tells an Awaiter to hold the bytes that it gives, if it could take them back (hold.go).
 	Hold bool
 	// Tentative tells a stream that a splice reads it, and may put the bytes back.
-	Tentative bool
+	Tentative Tentative
 	// ForCopy tells Stat that it is a StatForCopy.
 	ForCopy bool
 	// Limit bounds a write to a regular file.
@@ -72,6 +72,16 @@ type Call struct {
 	Ask   node.Ask
 	State any
 }
+
+// A Tentative says what a splice does with the bytes that it reads. It is zero for any other read.
+type Tentative uint8
+
+// A file takes all of them, unless it fails. A stream takes what fits. Those that tee has Copied are all put back.
+const (
+	MovedToFile Tentative = iota + 1
+	MovedToStream
+	Copied
+)
 
 // A Span is a part of some bytes.
 type Span struct{ Start, End int }

@@ -88,11 +88,11 @@ type Read struct {
 	Size      int
 	Flags     uint32 // status flags for this call alone
 	Caller    Caller
-	Vector    bool   // it is a readv, which never reaches a File if it has no room
-	Faults    bool   // as in Call
-	Tentative bool   // as in Call
-	Hold      bool   // the answer may be Held
-	Series    Series // if it has a Rest, or the Read has Hold, the answer may be Unfinished
+	Vector    bool      // it is a readv, which never reaches a File if it has no room
+	Faults    bool      // as in Call
+	Tentative Tentative // as in Call
+	Hold      bool      // the answer may be Held
+	Series    Series    // if it has a Rest, or the Read has Hold, the answer may be Unfinished
 
 	transfer transfer
 	long     bool // it has taken so much that it is probably a part of a long stream
@@ -362,7 +362,7 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, abi.ESPIPE
 	case distant && s.Whence == abi.SEEK_CUR && s.Offset == 0 && d.Position.Busy() && !d.Position.Queued(t):
 		return d.Offset, nil // many programs ask as they start, and must not wait for a reader
-	case distant && s.EndsCopy:
+	case distant && s.EndsCopy && d.Position.Busy() && !d.Position.Queued(t):
 		d.moveOffset(t.Node, s.Offset)
 		return d.Offset, nil
 	}
@@ -373,8 +373,10 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	if err == node.ErrWait {
 		return nil, err
 	}
-	d.Position.Unlock(t)
-	if err != nil {
+	if d.Position.Unlock(t); err == abi.ERESTARTNOINTR && distant && s.EndsCopy {
+		d.moveOffset(t.Node, s.Offset)
+		return d.Offset, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if offset < 0 { // or it overflowed

@@ -22,6 +22,7 @@ type liveUpdate struct {
 	// before is a fetch or a flush that it needs, and after the flush that it ends with. It does not have the turn during either.
 	before, after              node.Ask
 	admitted, probed, reserved bool
+	awaitedOutput              bool
 	refusal                    error
 	answer                     any
 }

@@ -24,6 +24,8 @@ type opened struct {
 	// Since is as in a Sighting.
 	Since int64
 	Mount *MountName
+	// Printer is the job whose output goes before the changes to it (silence.go). It is zero outside live folders.
+	Printer node.Name
 	// These are set only by identify.
 	Cap  caps.Cap
 	Path string
@@ -99,8 +101,8 @@ type EditOpen struct {
 	// ByPath says that the capability was named in a path, and so may be one that O_PATH made.
 	ByPath bool
 
-	ask  node.Ask
-	call caps.Call
+	ask, printed node.Ask
+	call         caps.Call
 }
 
 // A Resizable is a regular file that is not of the tree: a job's output.
@@ -154,7 +156,9 @@ func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 
 func (e *EditOpen) applyTo(t *node.Task, file *opened) (any, error) {
 	if !e.ask.Begun() && file.Volume.writable() {
-		if err := awaitTrust(t, &file.Volume); err != nil {
+		if err := file.awaitOutput(t, &e.printed); err != nil {
+			return nil, err
+		} else if err := awaitTrust(t, &file.Volume); err != nil {
 			return nil, err
 		}
 		if readOnly, err := file.restricted(t, abi.MS_RDONLY); readOnly || err != nil {

@@ -13,7 +13,7 @@ import (
 // a name may be a lock too, or a sign that the output is whole.
 
 // AwaitOutput is served at the home of a job's name. It is answered once the job's client, if it has one, has written the
-// output so far. One that restarts fails with ERESTARTNOINTR to let a signal in. Package job sets it.
+// output so far, and says whether the job may have printed more by then. One that restarts fails with ERESTARTNOINTR to let a signal in. Package job sets it.
 var AwaitOutput func(job node.Name, restarts bool) node.Request
 
 // An outputWait comes before one change of a live file's locks.

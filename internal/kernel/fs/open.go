@@ -209,7 +209,11 @@ func (p *Path) opened() opened {
 			return o
 		}
 	}
-	return opened{Node: p.found, Dir: p.dir, Name: p.name, Since: p.since, Mount: p.foundMount()}
+	o := opened{Node: p.found, Dir: p.dir, Name: p.name, Since: p.since, Mount: p.foundMount()}
+	if p.found.Volume.Kind == Live {
+		o.Printer = p.caller.Printer
+	}
+	return o
 }
 
 // held keeps what was found alive, as an open file does on Linux, until closeHeld. The open must succeed in this step.

@@ -14,7 +14,7 @@ import (
 	"rookery/internal/storage/image"
 )
 
-func init() { codec.Register((*regular)(nil), WasCreated{}) }
+func init() { codec.Register((*regular)(nil), WasCreated{}, (*followingOutput)(nil)) }
 
 // regular is an open regular file. It is homed where it was opened, so its offset is too, until it moves
 // with its process. It holds its inode.
@@ -155,12 +155,27 @@ func (s *state) readHere(t *node.Task, a *Attributes, in *inode, offset int64, s
 	return s.buffer[:size:size], err
 }
 
+// followingOutput is the state of a write that has had to ask about the job's output, until its edit begins.
+type followingOutput struct{ ask node.Ask }
+
+func (f *regular) followOutput(t *node.Task, c *caps.Call) error {
+	if c.Ask.Begun() || c.Series.Later || c.State == nil && !f.opened.mustAwaitOutput(t.Node) {
+		return nil
+	} else if c.State == nil {
+		c.State = new(followingOutput)
+	}
+	return f.opened.awaitOutput(t, &c.State.(*followingOutput).ask)
+}
+
 func (f *regular) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
-	if err := f.awaitTrust(t, c); err != nil {
+	if err := f.followOutput(t, c); err != nil {
+		return 0, err
+	} else if err := f.awaitTrust(t, c); err != nil {
 		return 0, err
 	}
 	var w *write
 	if !c.Ask.Begun() {
+		c.State = nil
 		w = &write{Offset: c.Offset, Append: c.Flags&abi.O_APPEND != 0, Data: data, Limit: c.Limit, Series: c.Series, By: c.Caller.Credentials}
 	}
 	offset, err := edit[int64](t, &c.Ask, f.opened.Ref, w)
@@ -214,10 +229,10 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (_ vm.Source, err error) {
 		}
 	}
 	c.State = true
-	a, err := edit[Attributes](t, &c.Ask, f.opened.Ref, share{c.MayStore})
+	a, err := edit[Attributes](t, &c.Ask, f.opened.Ref, share{c.MayStore, f.opened.Printer})
 	source := f.source(&a)
 	if c.MayStore {
-		source.Unprotect, source.Expected = unprotect{f.opened.Ref}, err == nil && a.maySealWrites()
+		source.Unprotect, source.Expected = unprotect{f.opened.Ref, f.opened.Printer}, err == nil && a.maySealWrites()
 	}
 	return source, err
 }

@@ -16,7 +16,10 @@ func init() { codec.Register(share{}, unprotect{}, grantStores{}, watchMappings{
 
 // share readies a file for a mapping that must see later changes, and answers with its attributes.
 // A Survey lists the file if it could ever have been stored to.
-type share struct{ MayStore bool }
+type share struct {
+	MayStore bool
+	Printer  node.Name // as in opened
+}
 
 func (e share) apply(t *node.Task, in *inode) (any, error) {
 	if !t.Node.CanRead(in.Content) {
@@ -37,13 +40,16 @@ func (e share) apply(t *node.Task, in *inode) (any, error) {
 func (a *Attributes) maySealWrites() bool { return a.Seals&(writeSeals|abi.F_SEAL_SEAL) == 0 }
 
 // unprotect is what a store asks of the home of a file that is write-protected.
-type unprotect struct{ File Ref }
-
-func (r unprotect) Serve(t *node.Task) (any, error) {
-	return t.Become(&update{File: r.File, Edit: grantStores{}})
+type unprotect struct {
+	File    Ref
+	Printer node.Name // as in opened
 }
 
-type grantStores struct{}
+func (r unprotect) Serve(t *node.Task) (any, error) {
+	return t.Become(&update{File: r.File, Edit: grantStores{r.Printer}})
+}
+
+type grantStores struct{ Printer node.Name }
 
 func (grantStores) apply(t *node.Task, in *inode) (any, error) {
 	if in.Seals&abi.F_SEAL_WRITE != 0 {

@@ -145,14 +145,13 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		return nil, long.waiters.Wait(t)
 	}
 	if first := r.admit(n, in); first != nil {
-		s.endTurn(t, r.File.Inode, in)
-		if err := r.live.before.Do(t, n.ID, first); err == node.ErrWait {
-			return nil, err
-		}
-		return r.Serve(t)
+		return r.yieldTo(t, in, n.ID, first)
 	}
 	if err := r.recall(t, in); err != nil {
 		return nil, s.failTurn(t, r.File.Inode, in, err)
+	}
+	if first := r.admitStores(n); first != nil {
+		return r.yieldTo(t, in, first.Job.Home, first)
 	}
 	oldGroup := in.groupForChildren()
 	answer, err := r.apply(t, in)
@@ -170,6 +169,15 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		return nil, r.telling.AskAll(t, in.directory.changing, &changeGroup{Tell: tellGroup{r.File.Inode, group}})
 	}
 	return r.finish(t, in, answer, err)
+}
+
+// yieldTo gives the turn up, and begins again once a request has been served.
+func (r *update) yieldTo(t *node.Task, in *inode, home node.ID, first node.Request) (any, error) {
+	part.Of(t.Node).endTurn(t, r.File.Inode, in)
+	if err := r.live.before.Do(t, home, first); err == node.ErrWait {
+		return nil, err
+	}
+	return r.Serve(t)
 }
 
 func (r *update) apply(t *node.Task, in *inode) (any, error) {

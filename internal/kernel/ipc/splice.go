@@ -109,7 +109,12 @@ func (s *Splice) take(t *node.Task, d *caps.Description) error {
 			return err
 		}
 	}
-	s.read.Size, s.read.Flags, s.read.Tentative = s.Size, s.Flags, true
+	s.read.Size, s.read.Flags, s.read.Tentative = s.Size, s.Flags, caps.MovedToFile
+	if s.Keep {
+		s.read.Tentative = caps.Copied
+	} else if s.ToStream {
+		s.read.Tentative = caps.MovedToStream
+	}
 	answer, err := s.read.Apply(t, d)
 	if err == node.ErrWait && s.To.Derived && s.revoke.Len() == 0 {
 		s.revoke.Ask(t, s.To.Home, s.To.Request(awaitRevoke{}))

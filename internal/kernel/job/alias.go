@@ -70,7 +70,7 @@ func (a *aliasing) step(t *node.Task, j *job, p *proc.Program) error {
 	for ; a.next <= message.Stderr && len(j.folders) > 0; a.next, a.path = a.next+1, nil {
 		file, isFile := j.streams.identify(a.next, &j.start)
 		named := !strings.HasSuffix(file.Path, message.Deleted) && file.Path != ""
-		if !isFile || !named && !file.Linked {
+		if !isFile { // one that has no name in the folders may get one from the host
 			continue
 		}
 		alias := fs.Alias{Home: t.Node.ID, HostInode: file.Inode, Stream: streamName{Job: j.id, Stream: a.next}}

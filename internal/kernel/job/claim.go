@@ -15,9 +15,9 @@ func init() { codec.Register((*claimWait)(nil)) }
 // A claim is one message.Claim. Its position is among the marks, since the client may be lost before it has answered.
 // spec/rivals is the model.
 //
-// Invariant: while there is a client and an allowance, a read of a pipe returns only bytes that the client has itself removed from it.
+// Invariant: while there is a client, and unless the job hurries (pace.go), a read of a pipe returns only bytes that the client has itself removed from it.
 type claim struct {
-	position, askedAt int64
+	position int64
 	// recall is put off until the answer has told whose the bytes are.
 	recall *message.RecallInput
 }
@@ -29,8 +29,11 @@ type claimWait struct{ grace grace }
 func (in *input) claim(t *node.Task, c *caps.Call, size int) (int, error) {
 	n, l := t.Node, &in.ahead
 	w, waited := c.State.(*claimWait)
-	if !in.looksAhead() || in.client == 0 || !waited && !in.allowance.hasRoom(n) {
+	if !in.looksAhead() || in.client == 0 || !waited && in.pace.hurries(n) {
 		return size, nil
+	}
+	if c.Tentative == caps.MovedToStream { // which is sure to have room for so much, and the host's pipe takes nothing back
+		size = min(size, abi.PIPE_BUF)
 	}
 	if owned := l.reported() - in.taken; l.claim == nil && (owned >= int64(size) || waited && owned > 0) {
 		return int(min(owned, int64(size))), nil
@@ -44,7 +47,7 @@ func (in *input) claim(t *node.Task, c *caps.Call, size int) (int, error) {
 	}
 	if l.claim == nil {
 		in.report(n, math.MaxInt)
-		l.claim = &claim{position: in.taken + int64(size), askedAt: n.Now()}
+		l.claim = &claim{position: in.taken + int64(size)}
 		l.marks = append(l.marks, in.markAt(l.claim.position))
 		n.TellClient(in.client, message.Claim{Position: l.claim.position})
 	}
@@ -59,7 +62,7 @@ func (in *input) claimed(n *node.Node, m message.Claimed) {
 		return
 	}
 	l.claim = nil
-	in.allowance.charge(n, asked.askedAt)
+	in.pace.answered(n, m.Alone)
 	if m.Granted {
 		in.consumed(n, m.Position)
 	} else if len(l.marks) > 1 && l.reported() == m.Position {

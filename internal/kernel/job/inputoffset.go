@@ -10,7 +10,7 @@ import (
 
 // The offset of a stdin that is a regular file is the host's. spec/rivals is the model.
 //
-// Invariant: a read or a seek moves it there first, while there is a client and an allowance. The client hears of any other move before
+// Invariant: a read or a seek moves it there first, while there is a client, and unless the job hurries (pace.go). The client hears of any other move before
 // the job's next output, and within offsetPause.
 
 func init() { codec.Register((*followedInput)(nil), (*offsetCall)(nil), (*tellingOffset)(nil)) }
@@ -74,9 +74,8 @@ type followedInput struct{ *inputFile }
 
 // An offsetCall is a read at the offset, or a seek.
 type offsetCall struct {
-	begunAt int64
-	order   orderWait
-	grace   grace
+	order orderWait
+	grace grace
 	// decided says that the client has given the answer, or else that the call does without one.
 	decided bool
 	answer  *message.OffsetMoved
@@ -101,7 +100,7 @@ func (f *followedInput) OffsetMoved(n *node.Node, offset int64) {
 func (f *followedInput) callHost(t *node.Task, c *caps.Call, request message.DescriptorCall) (*offsetCall, error) {
 	n, o := t.Node, &f.in.offset
 	if c.State == nil {
-		c.State = &offsetCall{begunAt: n.Now(), decided: !f.in.allowance.hasRoom(n), local: caps.Call{Flags: c.Flags}}
+		c.State = &offsetCall{decided: f.in.pace.hurries(n), local: caps.Call{Flags: c.Flags}}
 	}
 	call := c.State.(*offsetCall)
 	if call.decided = call.decided || !f.canMeasure(); call.decided {
@@ -130,11 +129,11 @@ func (f *inputFile) offsetAnswered(n *node.Node, m message.OffsetMoved) {
 		m.Errno = abi.EIO
 	}
 	if m.Errno == 0 {
-		f.in.allowance.contended = f.in.allowance.contended || m.Others != o.others
+		f.in.pace.contended = f.in.pace.contended || m.Others != o.others
 		o.others, o.told, o.inDoubt = m.Others, m.Offset+int64(m.Count)-f.source.Offset-m.Others, false
 	}
 	o.call.decided, o.call.answer = true, &m
-	f.in.allowance.charge(n, o.call.begunAt)
+	f.in.pace.answered(n, m.Alone)
 	f.answers.WakeAll()
 }
 

@@ -237,6 +237,9 @@ func (j *job) drain(t *node.Task) error {
 		return err
 	}
 	j.exitTime = t.Node.Now()
+	if in := j.streams.stdin; in.returnedTo > in.taken && !in.pace.alone {
+		j.notes.add("a call of the job's took %d bytes from its stdin that it could not pass on, so the next reader of that pipe misses them", in.returnedTo-in.taken)
+	}
 	j.bequeath()
 	j.streams.orphan(t.Node)
 	j.exited.Input = j.streams.stdin.offset.own

@@ -97,7 +97,7 @@ func (in *input) recall(n *node.Node, m message.RecallInput) {
 	if !in.looksAhead() || in.client == 0 {
 		return
 	}
-	if in.allowance.contended = in.allowance.contended || m.Contended; in.ahead.claim != nil {
+	if in.pace.contended = in.pace.contended || m.Contended; in.ahead.claim != nil {
 		in.ahead.claim.recall = &m
 		return
 	}

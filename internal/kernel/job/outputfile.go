@@ -245,6 +245,8 @@ func (f *outputFile) EditInode(t *node.Task, e fs.Edit) error {
 		return abi.ERESTARTNOINTR
 	case !f.out.orphaned && f.out.room(t, 1) == 0:
 		return f.wait(t)
+	case f.out.mayPrint(t) != nil:
+		return node.ErrWait
 	}
 	f.out.stat = stat
 	for _, edit := range edits {
@@ -368,8 +370,11 @@ func (f *outputFile) record(t *node.Task, c *caps.Call, edit message.Edit, data 
 	case f.out.ended:
 		return abi.EIO
 	case f.out.orphaned || f.out.room(t, 1) > 0:
-		f.apply(t.Node, edit, data)
-		return nil
+		err := f.out.mayPrint(t)
+		if err == nil {
+			f.apply(t.Node, edit, data)
+		}
+		return err
 	case t.Interrupted() && !c.Continues, inspectingOf(f, c).grace.isSpent(t):
 		return abi.ERESTARTNOINTR
 	}

@@ -24,12 +24,35 @@ type awaitingOutput struct {
 }
 
 func (a *awaitingOutput) Serve(t *node.Task) (any, error) {
-	if j := part.Of(t.Node).named[a.Job]; j == nil || a.wait.step(t, j) == nil {
-		return nil, nil
+	if j := part.Of(t.Node).named[a.Job]; j == nil {
+		return false, nil
+	} else if a.wait.step(t, j) == nil {
+		return j.isAheadOfClient(), nil
 	} else if a.Restarts && a.grace.isSpent(t) {
 		return nil, abi.ERESTARTNOINTR
 	}
 	return nil, node.ErrWait
+}
+
+// isAheadOfClient reports whether the job may have printed something that its client has yet to write.
+func (j *job) isAheadOfClient() bool {
+	tr := j.streams.transcript
+	return tr.reader != nil && j.stage <= draining && (j.streams.stdout.showing || tr.reader.delivery.written != tr.ends())
+}
+
+// mayPrint returns nil if a guest's call may add to the output in this step, and otherwise ErrWait.
+func (out *output) mayPrint(t *node.Task) error {
+	if out.job == nil || out.job.root == nil {
+		return nil
+	}
+	return fs.BreakSilence(t, out.job.root.Job)
+}
+
+// BeforeShow implements terminal.Screen.
+func (out *output) BeforeShow(t *node.Task) error {
+	err := out.mayPrint(t)
+	out.showing = out.showing || err == nil
+	return err
 }
 
 // delivery is what a reader has been asked of its output, one message.AwaitOutput at a time, and has answered.

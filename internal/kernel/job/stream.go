@@ -70,11 +70,13 @@ type input struct {
 	failure        string // see message.End
 	ahead          lookahead
 	offset         hostOffset
-	allowance      allowance
-	extents        extents
-	typed          bool // see message.Source
-	waiting        waitingInput
-	watched        bool // a message.WatchInput has yet to be answered
+	pace           pace
+	// returnedTo is where the bytes end that the client had removed from its pipe, and that a call has put back.
+	returnedTo int64
+	extents    extents
+	typed      bool // see message.Source
+	waiting    waitingInput
+	watched    bool // a message.WatchInput has yet to be answered
 	// final says that the input cannot go on: the job is over, or the input had ended when a client came with another.
 	final bool
 }
@@ -128,11 +130,13 @@ func (in *input) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		}
 		return nil, err
 	}
-	if !c.Tentative && !c.Faults { // bytes that may be put back must not be reported as read
+	if c.Tentative != caps.Copied {
 		var err error
 		if size, err = in.claim(t, c, min(size, in.data.Len())); err != nil {
 			return nil, err
 		}
+	}
+	if c.Tentative == 0 && !c.Faults { // bytes that may be put back must not be reported as read
 		defer in.want(t.Node, 0)
 	}
 	data := in.data.Take(t.Node, size)
@@ -176,6 +180,9 @@ func (in *input) await(t *node.Task, c *caps.Call, size int) (bool, error) {
 func (in *input) Activity() *ipc.Activity { return &in.activity }
 
 func (in *input) Rewind(n *node.Node, data []byte) {
+	if in.looksAhead() {
+		in.returnedTo = max(in.returnedTo, min(in.taken, in.ahead.reported()))
+	}
 	in.data.PutFirst(n, data)
 	in.taken -= int64(len(data))
 	in.moveOffset(n, -int64(len(data)))
@@ -230,6 +237,7 @@ type output struct {
 	// server that was left running does not die of its log.
 	orphaned bool
 	failed   bool // see message.End
+	showing  bool // the job's terminal may have bytes for it
 	screened bool // a screen has yet to make its last read
 }
 
@@ -270,6 +278,9 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if room < whole {
 		return 0, out.activity.Wait(t, c.Nonblocking())
 	}
+	if err := out.mayPrint(t); err != nil {
+		return 0, err
+	}
 	data = data[:min(len(data), room)]
 	out.put(t.Node, message.Edit{}, data)
 	return len(data), nil
@@ -279,6 +290,7 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 func (out *output) put(n *node.Node, edit message.Edit, data []byte) {
 	out.stdin.report(n, mostMarks) // whoever sees this output may go on to read the input
 	out.stdin.tellOffset(n)
+	out.showing = false
 	out.transcript.write(n, out.which, edit, data)
 }
 

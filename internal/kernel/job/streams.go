@@ -61,7 +61,7 @@ func (s *streams) join(n *node.Node, client machine.Peer) {
 // part leaves the streams with no client.
 func (s *streams) part() {
 	s.stdin.client, s.stdin.credit, s.transcript.reader = 0, 0, nil
-	s.stdin.watched, s.stdin.waiting = false, waitingInput{}
+	s.stdin.watched, s.stdin.waiting, s.stdin.pace.alone = false, waitingInput{}, false
 	s.stdin.ahead.claim, s.stdin.offset.call, s.stdin.offset.inDoubt = nil, nil, true
 	s.stdin.activity.Wake()
 	if s.file != nil {
@@ -125,7 +125,7 @@ func (s *streams) open(n *node.Node, j *job) (tickets [3]caps.Ticket, tty node.N
 		s.outputs = [2]caps.Cap{tickets[1].Cap, tickets[2].Cap}
 		return tickets, tty, nil
 	}
-	pair, err := terminal.NewPair(n, winsize(*start.Terminal), start.TerminalModes, s.stdin.stat.UID)
+	pair, err := terminal.NewPair(n, winsize(*start.Terminal), start.TerminalModes, s.stdin.stat.UID, s.stdout)
 	if err != nil {
 		return tickets, tty, err
 	}

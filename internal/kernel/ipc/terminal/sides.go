@@ -163,6 +163,8 @@ func (s *slave) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		return 0, abi.EIO
 	case !tty.writable():
 		return 0, tty.activity.Wait(t, c.Nonblocking())
+	case tty.screen != nil && tty.screen.BeforeShow(t) != nil:
+		return 0, node.ErrWait
 	default:
 		data = data[:min(len(data), queueSize-tty.output.Len())]
 	}

@@ -67,7 +67,8 @@ type terminal struct {
 	session, foreground int32 // zero if it is no session's
 	// lent says that it is a job's, and stands for the user's own. There the shell leads the session and outlives the job. So the
 	// end of the job's first process does not hang its own group up, and a process that outlives the job does not fail for writing to it.
-	lent bool
+	lent   bool
+	screen Screen // or nil
 	// jobControl says that a process has ever chosen its foreground, as an interactive shell does.
 	jobControl bool
 	// leaderless is the session of a lent terminal, once its leader has ended. It still finds the terminal as /dev/tty.
@@ -165,14 +166,20 @@ type Pair struct {
 	Master, Slave caps.Ticket
 }
 
+// A Screen reads the master of a Pair.
+type Screen interface {
+	// BeforeShow returns nil if a guest may write to the slave in this step, and otherwise ErrWait.
+	BeforeShow(t *node.Task) error
+}
+
 // NewPair makes a terminal on n. modes may be nil. Kernel code uses the master through caps.DoCap, with caps.Read,
 // caps.Write and Control.
-func NewPair(n *node.Node, size abi.Winsize, modes *abi.Termios, owner uint32) (Pair, error) {
+func NewPair(n *node.Node, size abi.Winsize, modes *abi.Termios, owner uint32, screen Screen) (Pair, error) {
 	tty, err := newTerminal(n, 0, owner)
 	if err != nil {
 		return Pair{}, err
 	}
-	if tty.size, tty.lent = size, true; modes != nil {
+	if tty.size, tty.lent, tty.screen = size, true, screen; modes != nil {
 		tty.modes = *modes
 	}
 	return Pair{tty.name, tty.openMaster(n, abi.O_RDWR), tty.openSlave(n, abi.O_RDWR)}, nil

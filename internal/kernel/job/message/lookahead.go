@@ -29,6 +29,8 @@ type Claim struct{ Position int64 }
 type Claimed struct {
 	Position int64
 	Granted  bool
+	// Alone says that no other program can read the input, so that the job need not wait for the client.
+	Alone bool
 }
 
 // RecallInput has the kernel drop what the job has not read, with the end of the input and the client's credit.

@@ -28,4 +28,5 @@ type OffsetMoved struct {
 	// Others is how far other programs had moved the offset in all, under this client, when the call took effect. A later move
 	// must be left out, or the next Own would take it back.
 	Others int64
+	Alone  bool // as in Claimed
 }

@@ -115,8 +115,6 @@ type FileName struct {
 	Path string
 	// Device and Inode are the host's.
 	Device, Inode uint64
-	// Linked says that it has other names.
-	Linked bool
 }
 
 // Deleted ends the path of a file that cannot be found by it.

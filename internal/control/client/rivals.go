@@ -1,0 +1,146 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+)
+
+// A solitude finds out whether any other program can read the job's stdin. Only if none can may the job's reads go ahead of the host.
+// See journal/another-reader-of-stdin.md.
+type solitude struct {
+	fd             int
+	calls          int
+	looking, alone atomic.Bool
+}
+
+// firstLook is the number of calls that are about as dear as a look at every process of a busy host.
+const firstLook = 128
+
+// afterCall counts one of the job's calls, and reports what is known. It looks again, in the background, each time that their number has doubled.
+func (s *solitude) afterCall() (alone bool) {
+	if s.calls++; s.calls >= firstLook && s.calls&(s.calls-1) == 0 && s.looking.CompareAndSwap(false, true) {
+		go func() {
+			defer s.looking.Store(false)
+			s.alone.Store(readsAlone(s.fd))
+		}()
+	}
+	return s.alone.Load()
+}
+
+// A hostProcess is what /proc says of one.
+type hostProcess struct {
+	name                     string
+	parent, session, threads int
+	caught                   uint64 // a bit for each signal
+	// reads says that it has the input open, and hidden that it does not show what it has.
+	reads, hidden bool
+}
+
+// readsAlone reports whether all other processes that have an input open are ancestors which only wait for this one. In doubt it says no.
+func readsAlone(fd int) bool {
+	name, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd))
+	var stat syscall.Stat_t
+	if err != nil || syscall.Fstat(fd, &stat) != nil {
+		return false
+	}
+	regular := stat.Mode&syscall.S_IFMT == syscall.S_IFREG
+	if !regular && strings.HasPrefix(name, "/") { // anyone may open a FIFO later
+		return false
+	}
+	all, self := surveyProcesses(func(pid, theirs int) bool {
+		link := fmt.Sprintf("/proc/%d/fd/%d", pid, theirs)
+		if target, _ := os.Readlink(link); target != name {
+			return false
+		} else if regular {
+			return sharesDescription(fd, pid, theirs)
+		}
+		info, err := os.Lstat(link)
+		return err != nil || info.Mode()&0o400 != 0
+	}), os.Getpid()
+	if all[self] == nil {
+		return false
+	}
+	children := map[int]int{}
+	for _, p := range all {
+		children[p.parent]++
+	}
+	excused := map[int]bool{self: true}
+	for pid := all[self].parent; all[pid] != nil && !excused[pid] && children[pid] == 1 && all[pid].onlyWaits(pid); pid = all[pid].parent {
+		excused[pid] = true
+	}
+	for pid, p := range all {
+		if !excused[pid] && (p.reads || p.hidden && p.session == all[self].session) {
+			return false
+		}
+	}
+	return true
+}
+
+// onlyWaits reports whether a process does nothing until its child has ended, as a script's shell and timeout(1) do.
+func (p *hostProcess) onlyWaits(pid int) bool {
+	const ofAnyShell = 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGCHLD-1)
+	place, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", pid))
+	return p.name == "timeout" || p.threads == 1 && p.caught&^ofAnyShell == 0 && string(place) == "do_wait"
+}
+
+// surveyProcesses goes on until it finds no new process, since one may pass a descriptor to a child and close its own. It returns nil if that takes too long.
+func surveyProcesses(isInput func(pid, fd int) bool) map[int]*hostProcess {
+	const mostRounds = 100
+	all, seen := map[int]*hostProcess{}, map[int]bool{}
+	for range mostRounds {
+		pids, _ := numbersIn("/proc")
+		before := len(seen)
+		for _, pid := range pids {
+			if !seen[pid] {
+				if p := describeProcess(pid, isInput); p != nil {
+					all[pid] = p
+				}
+			}
+			seen[pid] = true
+		}
+		if len(seen) == before {
+			return all
+		}
+	}
+	return nil
+}
+
+// describeProcess returns nil for one that is gone.
+func describeProcess(pid int, isInput func(pid, fd int) bool) *hostProcess {
+	const state, parent, session, threads, caught = 0, 1, 3, 17, 31 // counted from the end of the name
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	begin, end := bytes.IndexByte(stat, '('), bytes.LastIndexByte(stat, ')')
+	fields := strings.Fields(string(stat[end+1:]))
+	if len(fields) <= caught {
+		return nil
+	}
+	number := func(field int) int {
+		n, _ := strconv.Atoi(fields[field])
+		return n
+	}
+	p := &hostProcess{name: string(stat[begin+1 : end]), parent: number(parent), session: number(session), threads: number(threads), caught: uint64(number(caught))}
+	fds, err := numbersIn(fmt.Sprintf("/proc/%d/fd", pid))
+	p.hidden = errors.Is(err, fs.ErrPermission) && fields[state] != "Z"
+	for _, fd := range fds {
+		p.reads = p.reads || isInput(pid, fd)
+	}
+	return p
+}
+
+// numbersIn lists the names in a directory that are numbers.
+func numbersIn(dir string) (numbers []int, _ error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if n, err := strconv.Atoi(entry.Name()); err == nil {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers, err
+}

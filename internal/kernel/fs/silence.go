@@ -1,0 +1,255 @@
+package fs
+
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A change through a descriptor or a mapping of a folder's file waits for the job's earlier output, as one by a path does (lock_output.go).
+// But writes are many. So the anchor grants a kernel the job's silence, which says that the client has written all, and a print recalls that.
+// spec/silence is the model.
+//
+// Invariant: when a print takes effect, no kernel has the job's silence, and each file that the job's mappings could store to is write-protected.
+
+func init() {
+	codec.Register((*awaitSilence)(nil), silenceGrant{}, (*endSilence)(nil), (*silenceTimer)(nil), silenceLapsed{}, (*silenceRecall)(nil), (*protectFile)(nil))
+}
+
+// silenceTerm is how long a grant lasts. So a print waits for no kernel that the job has long left.
+const silenceTerm = flushPeriod
+
+// silences has the grants that a kernel holds, and those that it has given as an anchor, by job.
+type silences struct {
+	held  map[node.Name]*heldSilence
+	given map[node.Name]*givenSilence
+}
+
+var silencesPart = node.NewPart(func(*node.Node) *silences {
+	return &silences{map[node.Name]*heldSilence{}, map[node.Name]*givenSilence{}}
+})
+
+type heldSilence struct {
+	// serial is 0 once the grant is ending.
+	serial uint64
+	whole  bool
+	ending int // counts the endSilences that are under way
+	// stored are the files, homed here, that have been unprotected under it.
+	stored []node.Name
+}
+
+type givenSilence struct {
+	serials   map[node.ID]uint64
+	recalling bool
+	recalled  node.Queue
+}
+
+// awaitOutput returns nil, ErrWait or ERESTARTNOINTR. It comes before a change of the file.
+func (o *opened) awaitOutput(t *node.Task, ask *node.Ask) error {
+	if !ask.Begun() && !o.mustAwaitOutput(t.Node) {
+		return nil
+	}
+	return ask.Do(t, o.Printer.Home, &awaitSilence{Job: o.Printer})
+}
+
+func (o *opened) mustAwaitOutput(n *node.Node) bool {
+	if o.Printer == (node.Name{}) {
+		return false
+	}
+	held := silencesPart.Of(n).held[o.Printer]
+	return held == nil || !held.whole
+}
+
+// storerOf returns the job whose mappings an edit lets store to a folder's file, or zero.
+func storerOf(e Edit) node.Name {
+	switch e := e.(type) {
+	case grantStores:
+		return e.Printer
+	case share:
+		if e.MayStore {
+			return e.Printer
+		}
+	}
+	return node.Name{}
+}
+
+// admitStores comes in the step that applies an update. If it returns a request, the update must give its turn up, and have the job's anchor serve that first.
+func (r *update) admitStores(n *node.Node) *awaitSilence {
+	job := storerOf(r.Edit)
+	if job == (node.Name{}) || r.live == nil || r.live.refusal != nil {
+		return nil
+	}
+	held := silencesPart.Of(n).held[job]
+	if held == nil || held.serial == 0 || !held.whole && !r.live.awaitedOutput {
+		r.live.awaitedOutput = true
+		return &awaitSilence{Job: job, Stores: true}
+	}
+	if !slices.Contains(held.stored, r.File.Inode) {
+		held.stored = append(held.stored, r.File.Inode)
+	}
+	return nil
+}
+
+// awaitSilence is answered once the job's earlier output has been written, and with a grant if it has printed nothing since.
+type awaitSilence struct {
+	Job node.Name
+	// Stores says that it is for a mapping. That cannot begin again, and needs a grant in any case, so as to hear of the next print.
+	Stores bool
+
+	output node.Ask
+	late   bool
+}
+
+func (r *awaitSilence) Serve(t *node.Task) (any, error) {
+	n, all := t.Node, silencesPart.Of(t.Node).given
+	ahead, err := node.Do[bool](t, &r.output, n.ID, AwaitOutput(r.Job, !r.Stores))
+	given := all[r.Job]
+	recalling := given != nil && given.recalling
+	switch {
+	case err != nil, !r.Stores && (ahead || recalling):
+		return nil, err
+	case recalling:
+		r.late = true
+		return nil, given.recalled.Wait(t)
+	case given == nil:
+		given = &givenSilence{serials: map[node.ID]uint64{}}
+		all[r.Job] = given
+	}
+	given.serials[t.From] = n.NewName().Serial
+	return silenceGrant{r.Job, given.serials[t.From], !ahead && !r.late}, nil
+}
+
+type silenceGrant struct {
+	Job    node.Name
+	Serial uint64
+	// Whole says that no output is left to write.
+	Whole bool
+}
+
+func (g silenceGrant) Install(n *node.Node) {
+	all := silencesPart.Of(n).held
+	if all[g.Job] == nil {
+		all[g.Job] = new(heldSilence)
+	}
+	all[g.Job].serial, all[g.Job].whole = g.Serial, g.Whole
+	n.Spawn(&silenceTimer{grant: silenceLapsed{g.Job, g.Serial}, at: n.Now() + silenceTerm})
+}
+
+// endSilence takes a kernel's grant away.
+type endSilence struct {
+	Job node.Name
+
+	held  *heldSilence
+	round node.Round
+}
+
+func (r *endSilence) Serve(t *node.Task) (any, error) {
+	all := silencesPart.Of(t.Node).held
+	if r.held == nil {
+		if r.held = all[r.Job]; r.held == nil {
+			return nil, nil
+		}
+		r.held.serial, r.held.whole, r.held.ending = 0, false, r.held.ending+1
+		for _, file := range r.held.stored {
+			r.round.Ask(t, t.Node.ID, &protectFile{file: file})
+		}
+	}
+	if err := r.round.Wait(); err != nil {
+		return nil, err
+	}
+	if r.held.ending--; r.held.ending == 0 && r.held.serial == 0 {
+		delete(all, r.Job)
+	}
+	return nil, nil
+}
+
+// protectFile has the next store to a file ask its home.
+type protectFile struct {
+	file   node.Name
+	stores node.Ask
+}
+
+func (r *protectFile) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node)
+	in := s.inodes.Get(r.file)
+	if in == nil {
+		return nil, nil
+	}
+	if err := in.line.Lock(t); err != nil {
+		return nil, err
+	} else if err := in.collectStores(t, r.file, &r.stores); err == node.ErrWait {
+		return nil, err
+	}
+	s.endTurn(t, r.file, in)
+	return nil, nil
+}
+
+type silenceTimer struct {
+	grant silenceLapsed
+	at    int64
+	end   node.Ask
+}
+
+func (r *silenceTimer) Serve(t *node.Task) (any, error) {
+	n, job := t.Node, r.grant.Job
+	if n.Now() < r.at {
+		return nil, t.WakeAt(r.at)
+	}
+	if held := silencesPart.Of(n).held[job]; !r.end.Begun() && (held == nil || held.serial != r.grant.Serial) {
+		return nil, nil
+	}
+	if err := r.end.Do(t, n.ID, &endSilence{Job: job}); err != nil {
+		return nil, err
+	}
+	n.Tell(job.Home, r.grant)
+	return nil, nil
+}
+
+// silenceLapsed may cross a later grant.
+type silenceLapsed struct {
+	Job    node.Name
+	Serial uint64
+}
+
+func (l silenceLapsed) Deliver(n *node.Node, from node.ID) {
+	all := silencesPart.Of(n).given
+	if given := all[l.Job]; given != nil && !given.recalling && given.serials[from] == l.Serial {
+		if delete(given.serials, from); len(given.serials) == 0 {
+			delete(all, l.Job)
+		}
+	}
+}
+
+// BreakSilence returns nil if a job may print in this step, and otherwise ErrWait. It is for the job's anchor, and waits for no guest or client.
+func BreakSilence(t *node.Task, job node.Name) error {
+	given := silencesPart.Of(t.Node).given[job]
+	if given == nil {
+		return nil
+	}
+	if !given.recalling {
+		given.recalling = true
+		t.Node.Spawn(&silenceRecall{job: job})
+	}
+	return given.recalled.Wait(t)
+}
+
+type silenceRecall struct {
+	job   node.Name
+	round node.Round
+}
+
+func (r *silenceRecall) Serve(t *node.Task) (any, error) {
+	all := silencesPart.Of(t.Node).given
+	given := all[r.job]
+	for _, id := range slices.Sorted(maps.Keys(given.serials))[r.round.Len():] {
+		r.round.Ask(t, id, &endSilence{Job: r.job})
+	}
+	if err := r.round.Wait(); err != nil {
+		return nil, err
+	}
+	delete(all, r.job)
+	given.recalled.WakeAll()
+	return nil, nil
+}

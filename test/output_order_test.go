@@ -1,0 +1,79 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAChangeOfAnOpenFileWaitsForTheOutputOfAStoppedClient(t *testing.T) {
+	t.Parallel()
+	chip, program := up(t, 3), compile(t, crossCompiler, "testdata/sign.c")
+	const look, untouched = "stat -c '%s %a' sign; head -c 1 sign", "2 644\n-"
+	dirs, jobs := map[string]string{}, map[string]*session{}
+	for _, how := range strings.Fields("write elsewhere terminal file store map sendfile splice ftruncate fallocate fchmod") {
+		dirs[how] = t.TempDir()
+		onHost(t, dirs[how], "printf -- -- >sign; chmod 644 sign")
+		switch cmd := on(t, chip, "exec", "--dir", dirs[how], program, how); how {
+		case "terminal":
+			jobs[how], _ = beginOnTerminal(t, cmd)
+		case "file":
+			jobs[how] = writing(t, t.TempDir()+"/log", os.O_TRUNC, cmd)
+		default:
+			jobs[how] = begin(t, cmd)
+		}
+	}
+	for how, s := range jobs {
+		waitUntil(t, "the job", func() bool { return onHost(t, dirs[how], "ls") == "ready\nsign\n" })
+		s.stop()
+	}
+	run(t, on(t, chip, "exec", "sh", "-c", fmt.Sprintf("mkdir /tmp/printed /tmp/go; until [ $(ls /tmp/printed | wc -l) = %d ]; do sleep 0.05; done", len(jobs))))
+	time.Sleep(2 * time.Second) // ten times as long as a write stays behind
+	for how, s := range jobs {
+		expect(t, "the file before the line, with "+how, onHost(t, dirs[how], look), untouched)
+		s.resume()
+	}
+	for how, s := range jobs {
+		if s.ends(0); onHost(t, dirs[how], look) == untouched {
+			t.Errorf("the change is lost, with %s", how)
+		}
+	}
+}
+
+// The job prints a byte and writes one in turn, so the output is never behind the file, and at most one byte ahead.
+func TestOutputAndWritesStayInOrderWhileHarried(t *testing.T) {
+	t.Parallel()
+	const kernels = 3
+	chip, dir, out := up(t, kernels), t.TempDir(), t.TempDir()+"/out"
+	onHost(t, dir, ": >file")
+	s := writing(t, out, os.O_TRUNC, on(t, chip, "exec", "--dir", dir, "sh", "-c",
+		"exec 3>>file; until [ -e stop ]; do for k in 0 1 2; do taskset -c $k sh -c 'for i in 1 2 3 4 5 6 7 8; do echo; echo >&3; done'; done; done"))
+	size := func(name string) int64 { return must(os.Stat(name))(t).Size() }
+	for faults := harry(t, chip, kernels); faults.Load() < 3 || size(out) < 100; time.Sleep(time.Millisecond) {
+		if before, printed, after := size(dir+"/file"), size(out), size(dir+"/file"); printed < before || printed > after+1 {
+			t.Fatalf("the file had %d bytes, then the output had %d, and then the file had %d", before, printed, after)
+		}
+	}
+	onHost(t, dir, ": >stop")
+	s.ends(0)
+	expect(t, "the size of the file", fmt.Sprint(size(dir+"/file")), fmt.Sprint(size(out)))
+}
+
+// On Linux the line lies in the pipe, and the write goes on.
+func TestAWriteWaitsForNoReaderThatWaitsForIt(t *testing.T) {
+	t.Parallel()
+	likeTheHost(t, up(t, 3), inFolder+`job 'exec 3>sign; seq 10000; echo done >&3' | { until [ -s sign ]; do sleep 0.02; done; cksum; }`)
+}
+
+// Each writer's lines keep their order, by whichever road they go.
+func TestTwoJobsAndTheHostAppendToOneFileByBothRoads(t *testing.T) {
+	t.Parallel()
+	const kernels = 3
+	chip := up(t, kernels)
+	for faults := harry(t, chip, kernels); faults.Load() < 3 && !t.Failed(); {
+		likeTheHost(t, chip, inFolder+`lines() { job "exec 3>>log; for i in \$(seq 20); do echo $1 out \$i; echo $1 err \$i >&2; echo $1 name \$i >&3; done" >>log 2>>log; }
+			lines a & a=$!; lines b & b=$!; for i in $(seq 60); do echo c host $i >>log; sleep 0.01; done; wait $a; wait $b; sort -s -k1,1 log; ls`)
+	}
+}
