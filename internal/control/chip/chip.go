@@ -9,7 +9,7 @@
 //	rpcClient    calls the other hosts, whose rpcServer answers (rpc.go)
 //	Files        keeps enough copies of images and of jobs' folders
 //	Chip         what commands do to a whole chip
-//	Share        the life of one host, with its controller
+//	Share        the life of one host, with its controller (package controller)
 //
 // Instances and the supervisor are the calling program itself, so that program must call Main first.
 package chip
@@ -31,7 +31,7 @@ import (
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/release"
-	"rookery/internal/replication/instance"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
@@ -97,7 +97,7 @@ func (c *Chip) Files() Files {
 }
 
 // plan checks that this host can run a chip, and finds its image. It writes no state.
-func plan(state string, opts Options, durability instance.Durability) (c *Chip, err error) {
+func plan(state string, opts Options, durability hostnet.Durability) (c *Chip, err error) {
 	c = &Chip{Dir: statedir.Dir{Description: opts.Description, ImageName: opts.Image, Store: opts.Store, Build: release.Version(), BinaryID: hostfile.Build()}}
 	if c.Durability == "" {
 		c.Durability = durability
