@@ -45,3 +45,25 @@ Seconds, in single runs on three kernels, on a host with a load of 300 to 440. A
 | 1,000 lines (3,893 bytes) through `while read`, from a file of the client's own | 1.2 | 1.5 |
 | the same, while the calling shell has it open too | not run | 9.4 |
 | three jobs share 25,000 reads of one pipe | 11 | 150 for two thirds |
+
+## Only a job that is alone hurries
+The allowance is gone. Every read waits, until the client finds that no other program can read the input. It looks at `/proc` after 128 calls, and again whenever their number has doubled. Even then a read waits after a pause of 10 ms.
+
+| who has the input open | verdict |
+|---|---|
+| The writer of a pipe, or another description of the file | No reader |
+| `timeout`, or a process with one thread that sleeps in `wait` and catches only SIGINT and SIGCHLD, if it is an ancestor with no other child | No reader. `dash` opens `<f` for a simple command itself, so without this [every script would crawl](bugs/bh3-a-holder-of-stdin-makes-reads-crawl.md) |
+| Any other process, or one of the command's session that hides its descriptors | A reader |
+| Anyone, if it is a FIFO | A reader |
+
+That is no proof. A process in another pid namespace, or another user's in another session, is not seen. A wrapper goes on if it alone is signalled, and a pipe can be opened through `/proc`.
+The old guard stays for those, and gives 125. To end them too, `pace.hurries` returns false, and every input costs what the rows with a rival do below.
+A job whose client is lost still reads on in what it was sent, as before.
+
+| also judged by reading | verdict |
+|---|---|
+| Take a block for good ahead of the job, as stdio does | No byte goes to two. But a pipe takes nothing back, so the next command would miss what the job left, with no race at all |
+| Park a file's offset at its end | A reader that was not seen meets the end in silence, where the guard is loud |
+
+A splice now claims its bytes as a read does, 4 KiB at a time if they go to a stream, since that is sure to have room for so much. If the write fails all the same and the job never reads them, the command says so.
+`sendfile` and `copy_file_range` ask for the offset, copy, and then set it on the host. On Linux too those are separate steps.

@@ -1,0 +1,22 @@
+# A job's silence
+
+**The problem.** A job's write to a folder's file that it had open could reach the host before what it had printed: [af13](bugs/af13-unlock-overtakes-output.md). With no fault, a file had 8 bytes while the output that went before each had 1.
+
+Only the chosen option was built. The others were judged by reading.
+
+| option | verdict |
+|---|---|
+| Let the write go on, and hold its flush until the output so far is written | Output waits for the flush of earlier writes, and a flush merges those with later ones. So each print would have to cut a file's changes, and a queue before the journal keep the pieces. Other jobs of the folder gather those too, and would wait for a stopped client that is not theirs |
+| Ask the anchor in every write | Right, but a linker would send a message for each |
+| Wait only for the output that the writer can know of | Any message or file can carry that knowledge, so on a busy chip it is nearly all |
+| **Have the write wait, unless its kernel has a grant that all output is written. A print recalls that** | Chosen |
+
+Nothing waits in a circle: a write that waits has changed nothing, and holds no turn. A job with no client waits for nothing, and a full pipe counts as written after a second, as for names.
+A grant lapses after 200 ms, so a print recalls only from kernels that have just written. [The earlier guess](asking-the-host.md#what-it-did-not-end) was that each line would recall from all.
+`spec/silence` checks it in 3,000 states, and finds three wrong variants.
+
+A terminal passes bytes on after the write has returned, so its write makes the recall. For a mapping the file's home has the grant, a recall write-protects the file, and the next store waits.
+No signal ends that wait. Protection is by file, so a store by another thread or job that races the print can lift it for all.
+
+## Cost
+A job that prints and writes in turn pays a round trip to the host for each. No design avoids that, since the two go by different roads.
