@@ -20,3 +20,11 @@ No signal ends that wait. Protection is by file, so a store by another thread or
 
 ## Cost
 A job that prints and writes in turn pays a round trip to the host for each. No design avoids that, since the two go by different roads.
+Milliseconds for the whole `exec --dir`, in single runs in turn, on three kernels and three cores of a host with a load of 80. Builds were not timed.
+
+| | before | after |
+|---|--:|--:|
+| 50 MB to a file, by 4 KiB, with no output | 934 | 862 |
+| making and removing 300 files, and printing each name | 2,590 | 2,174 |
+| 1,000 prints and writes in turn | 216 | 3,366 |
+| 20 MB through `tee` | 1,018 | 10,421 |

@@ -67,3 +67,17 @@ A job whose client is lost still reads on in what it was sent, as before.
 
 A splice now claims its bytes as a read does, 4 KiB at a time if they go to a stream, since that is sure to have room for so much. If the write fails all the same and the job never reads them, the command says so.
 `sendfile` and `copy_file_range` ask for the offset, copy, and then set it on the host. On Linux too those are separate steps.
+
+Milliseconds for the whole `exec`, in single runs in turn, on three kernels and three cores of a host with a load of 80. The rival is a `sleep` that has the description.
+
+| | before | after |
+|---|--:|--:|
+| 100 MB from a file, by 128 KiB; by 4 KiB | 2,086; 2,394 | 1,801; 1,540 |
+| the same from a pipe | 1,663; 2,489 | 1,646; 3,038 |
+| `while read` over 100,000 lines | 2,922 | 2,212 |
+| with a rival: 100 MB from a file, by 128 KiB | 1,545 | 2,002 |
+| with a rival: 10 MB, by 4 KiB | 1,135 | 3,336 |
+| with a rival: `while read` over 2,000 lines | 1,093 | 9,701 |
+
+A shell that has the input and runs a pipeline counts as a rival, since it has two children.
+Jobs that share a pipe keep their turn for half a second while they read on, since each turn sends up to 1 MiB anew. With that, three took 7.1 s for 5,000 reads, and 7.3 s before all this. It was not timed by itself.
