@@ -173,6 +173,9 @@ func (s *fakeServer) step() {
 		s.outbox = append(s.outbox, s.list(m))
 	case foldermsg.Fetch:
 		s.outbox = append(s.outbox, s.fetch(m))
+	case foldermsg.Read:
+		f := s.open(&m.File)
+		s.outbox = append(s.outbox, foldermsg.Excerpt{Question: m.Question, Data: window(f.data, m.Offset, m.Size), Steady: true})
 	case foldermsg.Check:
 		s.notify()
 		s.outbox = append(s.outbox, foldermsg.Checked{Question: m.Question, Top: s.find(".").stat()})
