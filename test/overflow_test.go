@@ -19,9 +19,14 @@ import (
 )
 
 // heldBy is the MiB that a host's processes hold, and that Linux could not put on a disk without swap.
-func heldBy(host *rig.Chip) (mib int) {
+func heldBy(host *rig.Chip) (mib int) { return heldByAll(processesOfHost(host)) }
+
+// processesOfHost includes the clients that are running.
+func processesOfHost(host *rig.Chip) []int { return processesNaming("\x00" + host.State + "\x00") }
+
+func heldByAll(pids []int) (mib int) {
 	kib := 0
-	for _, pid := range processesNaming("\x00" + host.State + "\x00") {
+	for _, pid := range pids {
 		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
 		for _, line := range regexp.MustCompile(`Pss_(?:Anon|Shmem): +(\d+)`).FindAllSubmatch(text, -1) {
 			n, _ := strconv.Atoi(string(line[1]))

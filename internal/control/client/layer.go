@@ -35,7 +35,7 @@ func (s *session) collectLayer(ctx context.Context, cost int, keep func(*layer) 
 		return s.saveError(err)
 	}
 	s.owed += cost
-	if s.owed >= message.Window/4 {
+	if s.owed >= message.LeastCredit {
 		s.link.send(ctx, message.Credit{Stream: message.Files, Bytes: s.owed})
 		s.owed = 0
 	}

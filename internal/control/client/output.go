@@ -236,7 +236,7 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 		out.advance(written)
 		// Each message costs the kernel a commit, so credit goes back in lumps.
 		for stream, offset := range written {
-			if owed := offset - out.told[stream]; owed >= message.Window/4 {
+			if owed := offset - out.told[stream]; owed >= message.LeastCredit {
 				l.send(ctx, message.Credit{Stream: message.Stream(stream), Bytes: int(owed), Offset: offset})
 				out.told[stream] = offset
 			}

@@ -69,7 +69,7 @@ func (log *Log) copyFrom(ctx context.Context, l link) error {
 				err = writeAll(writers[m.Stream], m.Bytes)
 			}
 			log.From[m.Stream] += int64(len(m.Bytes))
-			if owed += len(m.Bytes); owed >= message.Window/4 {
+			if owed += len(m.Bytes); owed >= message.LeastCredit {
 				l.send(ctx, message.Credit{Bytes: owed})
 				owed = 0
 			}

@@ -21,8 +21,8 @@ func init() { codec.Register((*fetchAhead)(nil)) }
 const (
 	// A stretch is as long as what has been read in order before it.
 	leastStretch, mostStretch = 64 << 10, caps.MaxTransfer
-	// From leastRun on, as much again is asked for ahead. All streams share mostUnread.
-	leastRun, mostUnread = 512 << 10, 4 << 20
+	// From leastRun on, as much again is asked for ahead. All streams share so many times node.Core.UnderWay.
+	leastRun, unreadWindows = 512 << 10, 4
 	mostStreams          = 8
 	// A file of up to mostCopied is granted page by page after all, once stretches have gone through it so many times.
 	mostCopied, timesStreamed = 64 << 20, 2
@@ -90,7 +90,7 @@ func (s *state) readStream(t *node.Task, st *stream, file Ref, fileSize int64, s
 		return nil, 0, nil
 	}
 	if run >= leastRun {
-		for until := min(end+min(run, mostUnread/int64(len(s.streams))), fileSize); st.asked < until; st.asked += min(mostStretch, fileSize-st.asked) {
+		for until := min(end+min(run, unreadWindows*int64(t.Node.Self().UnderWay())/int64(len(s.streams))), fileSize); st.asked < until; st.asked += min(mostStretch, fileSize-st.asked) {
 			st.underWay++
 			t.Node.Spawn(&fetchAhead{stream: st, file: file, offset: st.asked})
 		}

@@ -56,7 +56,7 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 		in.offset.begin(request.Input.Regular && !j.start.SharesInput())
 	}
 	j.nonce, j.latest, j.leftLocks = request.Nonce, peer, false
-	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}
+	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: n.Self().UnderWay()}}
 	j.serving++
 	part.Of(n).clients[peer] = j.client
 	n.Spawn(j.client)
@@ -198,7 +198,7 @@ func (c *client) tellOfQueue(t *node.Task) {
 func (c *client) greet(n *node.Node) {
 	j, s := c.job, c.job.streams
 	answer := message.Attached{Input: s.stdin.received, Signals: j.signals, Lookahead: s.stdin.describeLookahead()}
-	answer.Output, answer.Sums = s.transcript.open(c)
+	answer.Output, answer.Sums = s.transcript.open(n, c)
 	answer.EarlierInput, answer.ForeignInput, answer.InputFailure = s.stdin.earlier, s.stdin.foreign, s.stdin.failure
 	if c.stranger {
 		answer.Start, answer.Had = &j.start, s.had()

@@ -28,7 +28,7 @@ type follower struct {
 }
 
 func (j *job) follow(n *node.Node, peer machine.Peer, m message.ReadLog) {
-	f, tr := &follower{job: j, peer: peer, follows: m.Follow, credit: message.Window}, j.streams.transcript
+	f, tr := &follower{job: j, peer: peer, follows: m.Follow, credit: n.Self().UnderWay()}, j.streams.transcript
 	for _, stream := range outputStreams {
 		f.cursors[stream].offset, f.until[stream] = m.From[stream], tr.logs[stream].end
 	}

@@ -73,7 +73,7 @@ func (in *input) report(n *node.Node, unconfirmed int) {
 	}
 	position := in.taken - int64(in.activity.Held())
 	news := position - in.ahead.reported()
-	if news > 0 && (len(in.ahead.marks)-1 <= unconfirmed || in.data.Len() == 0 || news >= message.Window/4) {
+	if news > 0 && (len(in.ahead.marks)-1 <= unconfirmed || in.data.Len() == 0 || news >= int64(n.Self().UnderWay()/4)) {
 		in.ahead.marks = append(in.ahead.marks, in.markAt(position))
 		n.TellClient(in.client, message.Taken{Position: position})
 	}

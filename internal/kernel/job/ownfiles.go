@@ -86,7 +86,7 @@ func (s *viewReaders) open(n *node.Node, from machine.Peer, m message.ReadView) 
 func (s *viewReaders) begin(n *node.Node, to machine.Peer, j *job, wants message.ViewPart) *viewReader {
 	s.detach(to)
 	j.serving++
-	s.of[to] = &viewReader{job: j, peer: to, wants: wants, trees: j.ownTrees(), sending: sending{credit: message.Window}}
+	s.of[to] = &viewReader{job: j, peer: to, wants: wants, trees: j.ownTrees(), sending: sending{credit: n.Self().UnderWay()}}
 	n.Spawn(s.of[to])
 	return s.of[to]
 }

@@ -55,7 +55,7 @@ func (s *stream) end() {
 
 // input is a job's stdin.
 //
-// Invariant: what is buffered and what the client may still send add up to at most message.Window, and
+// Invariant: what is buffered and what the client may still send add up to at most node.Core.UnderWay, and
 // what a splice or a failed read has put back.
 type input struct {
 	stream
@@ -86,10 +86,11 @@ const longestLine = 4096
 // A terminal is asked only for the bytes that a caller needs now.
 func (in *input) want(n *node.Node, needed int) {
 	in.report(n, 0)
-	room := message.Window - in.data.Len() - in.credit
-	worthwhile := room >= message.Window/4
+	window := n.Self().UnderWay()
+	room := window - in.data.Len() - in.credit
+	worthwhile := room >= window/4
 	if in.typed {
-		room, worthwhile = needed, needed > 0 && room == message.Window && !in.ended
+		room, worthwhile = needed, needed > 0 && room == window && !in.ended
 	}
 	if worthwhile && !in.final && in.client != 0 {
 		in.credit += room

@@ -104,12 +104,12 @@ func newTranscript(lasting bool) *transcript {
 }
 
 // open gives the transcript a reader, and returns where that begins. Nothing is sent yet.
-func (tr *transcript) open(c *client) (from [message.Streams]int64, sums [message.Streams]message.Sum) {
+func (tr *transcript) open(n *node.Node, c *client) (from [message.Streams]int64, sums [message.Streams]message.Sum) {
 	tr.reader = &reader{client: c.peer, inOrder: c.request.InOrder, ungated: c.request.Peek}
 	for _, stream := range outputStreams {
 		log := tr.logs[stream]
 		from[stream] = min(max(c.request.Output[stream], log.start), log.end)
-		tr.reader.cursors[stream] = cursor{offset: from[stream], chunk: log.first, credit: message.Window}
+		tr.reader.cursors[stream] = cursor{offset: from[stream], chunk: log.first, credit: n.Self().UnderWay()}
 		sums[stream] = log.sumTo(from[stream])
 	}
 	return from, sums

@@ -66,6 +66,18 @@ func (c *Core) MostOutput() uint64 {
 	return c.Memory / 8
 }
 
+// The range of UnderWay.
+const LeastUnderWay, MostUnderWay = 64 << 10, 1 << 20
+
+// UnderWay bounds the bytes that one stream has between its ends. On their way they are in the heaps of several processes many times over,
+// as messages, entries of logs and garbage, where they count against no allowance and cannot go to a disk. So it is a small part of the share.
+func (c *Core) UnderWay() int {
+	if c.Rationed() {
+		return int(min(max(c.Share/256, LeastUnderWay), MostUnderWay))
+	}
+	return MostUnderWay
+}
+
 // Rationed reports that the host's memory is the limit, and not the chip's.
 func (c *Core) Rationed() bool { return c.Nominal != 0 }
 

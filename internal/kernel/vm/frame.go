@@ -49,12 +49,26 @@ func (o *Object) newFrame(index uint64, content *[PageSize]byte) *frame {
 	}
 	if o.id.isFile() {
 		f.file = o
-		m.newInFiles++
 		m.list(f)
+		m.countInFile(f, index)
 	}
 	m.frames++
 	m.unsaved++
 	return f
+}
+
+// countInFile counts a new frame. Where writes are slowed, one that takes the place of a stored page is a rewrite like any other, and is measured.
+func (m *Memory) countInFile(f *frame, index uint64) {
+	if m.writes != 0 {
+		if _, stored := f.file.extents.find(index); stored {
+			m.lastKey++
+			f.key = m.lastKey
+			m.rewritten++
+			m.packing.add(f)
+			return
+		}
+	}
+	m.newInFiles++
 }
 
 // largeFile is the size from which on a file gets blocks of the pool. Its last may be mostly unused.

@@ -100,6 +100,9 @@ const allocated = "/gc/heap/allocs:bytes"
 
 func (g *Gauge) isLarge(bytes int64) bool { return bytes > shareOfMemory(g.cfg)/4 }
 
+// crowds reports that the host is full, and that this process has a large heap.
+func (g *Gauge) crowds() bool { return g != nil && g.isLarge(heapSize()) && g.isFull() }
+
 // isFull reports that the host's processes hold too much, by a reading that is new.
 func (g *Gauge) isFull() bool {
 	r := g.last.Load()

@@ -22,7 +22,7 @@ func shapeHeap(cfg Config) []byte {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	kept := ballast(cfg)
-	growInHugePages(cfg.Chip, len(kept))
+	growInHugePages(cfg, len(kept))
 	return kept
 }
 
@@ -64,7 +64,9 @@ type collections struct {
 	// allowance is the most garbage that may be called ample.
 	allowance uint64
 	// A heap is large if the host cannot spare as much again for its garbage.
-	large   uint64
+	large uint64
+	// crowds reports that the host's processes hold too much, and that this one has a fair part in that. It may be nil.
+	crowds  func() bool
 	last    int64
 	run     int
 	percent int
@@ -86,7 +88,7 @@ func paceCollections(cfg Config) {
 	memory := cmp.Or(uint64(cfg.Memory), uint64(host.Totalram)*uint64(host.Unit))
 	// A core's memory is meant to bound its instance, so the garbage is never ample beyond that.
 	allowance := min(256<<20, memory/8/uint64(neighbours(cfg.Chip)), cmp.Or(uint64(cfg.CoreMemory), memory))
-	afterEachCollection((&collections{allowance: allowance, large: memory / 32, percent: usualGarbage}).collected)
+	afterEachCollection((&collections{allowance: allowance, large: memory / 32, crowds: cfg.Gauge.crowds, percent: usualGarbage}).collected)
 }
 
 // choose returns the garbage to allow, after a collection that came a gap after the last.
@@ -95,6 +97,8 @@ func (c *collections) choose(gap int64, live uint64) (percent int) {
 		c.run = 0
 	}
 	switch {
+	case c.crowds != nil && c.crowds():
+		return scantGarbage
 	case live > c.large:
 		return max(int(100*c.large/live), scantGarbage)
 	case c.run >= frequentRun:

@@ -44,9 +44,10 @@ func mapProgramInHugePages() {
 // stays small. Once the heap has grown so far, that part is made huge too: it has all that was made to last.
 //
 // Go has no way to ask for that. But it never unmaps a range that it has had, so the advice outlasts the slice.
-func growInHugePages(chip Chip, ballast int) {
-	const firstHeap, smallGrowth = 8 << 20, 4 << 20       // the first is more than a process has when it starts
-	hugeGrowth := min(128<<20, (32<<30)/neighbours(chip)) // even unused, each 64 MiB costs the runtime some memory
+func growInHugePages(cfg Config, ballast int) {
+	const firstHeap, smallGrowth = 8 << 20, 4 << 20 // the first is more than a process has when it starts
+	// Even unused, each 64 MiB costs the runtime some memory. And a heap that shrinks gives back little of a huge page.
+	hugeGrowth := int(min(128<<20, (32<<30)/int64(neighbours(cfg.Chip)), shareOfMemory(cfg)/4))
 	room := untouched(smallGrowth + hugeGrowth)
 	start := uintptr(unsafe.Pointer(&room[0]))
 	first, huge := nextHugePage(start-uintptr(ballast+firstHeap)), nextHugePage(start+smallGrowth)

@@ -21,9 +21,12 @@ const (
 	Streams = iota
 )
 
-// Window is the credit with which a kernel's streams start. Stdin starts with none, and gets some
+// Window is the most credit that a stream has. A kernel's start with node.Core.UnderWay. Stdin starts with none, and gets some
 // only when the job wants to read: so a job leaves input that it does not want to whoever comes next.
 const Window = 1 << 20
+
+// LeastCredit is the least that a client gives back at once, since each message costs the kernel a commit. Every stream starts with more.
+const LeastCredit = 32 << 10
 
 // Data is the next bytes of a stream. In Files it goes at Offset, and what is skipped is zeros. For Stdin see Consumed.
 type Data struct {
