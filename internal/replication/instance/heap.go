@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/hostnet"
 )
 
 // A collection stops the loop twice, and each time waits for threads that on a full host have no core. That
@@ -27,7 +29,7 @@ func shapeHeap(cfg Config) []byte {
 }
 
 // neighbours is about how many instances share a host.
-func neighbours(chip Chip) int { return chip.Kernels/max(1, len(chip.Hosts)) + 1 }
+func neighbours(chip hostnet.Chip) int { return chip.Kernels/max(1, len(chip.Hosts)) + 1 }
 
 // ballast makes the collector wait for more garbage while the heap is small, as most instances' are.
 // It is never touched, but the garbage is, so there is less of it on a chip with many instances, or with little memory.
@@ -64,12 +66,12 @@ type collections struct {
 	// allowance is the most garbage that may be called ample.
 	allowance uint64
 	// A heap is large if the host cannot spare as much again for its garbage.
-	large uint64
-	// crowds reports that the host's processes hold too much, and that this one has a fair part in that. It may be nil.
-	crowds  func() bool
+	large   uint64
+	gauge   *Gauge
 	last    int64
 	run     int
 	percent int
+	limited bool
 }
 
 // afterEachCollection calls f after the next collection, and so on.
@@ -82,13 +84,13 @@ func afterEachCollection(f func()) {
 
 func paceCollections(cfg Config) {
 	var host unix.Sysinfo_t
-	if percent := readMetric("/gc/gogc:percent"); percent != usualGarbage || unix.Sysinfo(&host) != nil {
+	if percent := readMetric("/gc/gogc:percent"); percent != usualGarbage || debug.SetMemoryLimit(-1) != math.MaxInt64 || unix.Sysinfo(&host) != nil {
 		return // the user has chosen
 	}
 	memory := cmp.Or(uint64(cfg.Memory), uint64(host.Totalram)*uint64(host.Unit))
 	// A core's memory is meant to bound its instance, so the garbage is never ample beyond that.
 	allowance := min(256<<20, memory/8/uint64(neighbours(cfg.Chip)), cmp.Or(uint64(cfg.CoreMemory), memory))
-	afterEachCollection((&collections{allowance: allowance, large: memory / 32, crowds: cfg.Gauge.crowds, percent: usualGarbage}).collected)
+	afterEachCollection((&collections{allowance: allowance, large: memory / 32, gauge: cfg.Gauge, percent: usualGarbage}).collected)
 }
 
 // choose returns the garbage to allow, after a collection that came a gap after the last.
@@ -97,8 +99,6 @@ func (c *collections) choose(gap int64, live uint64) (percent int) {
 		c.run = 0
 	}
 	switch {
-	case c.crowds != nil && c.crowds():
-		return scantGarbage
 	case live > c.large:
 		return max(int(100*c.large/live), scantGarbage)
 	case c.run >= frequentRun:
@@ -115,6 +115,23 @@ func (c *collections) collected() {
 		c.percent = percent
 		debug.SetGCPercent(percent)
 	}
+	if crowds := c.gauge.crowds(); crowds || c.limited {
+		c.limited = crowds
+		debug.SetMemoryLimit(limitFor(live, crowds))
+	}
+}
+
+// limitFor leaves a process that crowds its host scant garbage. Only a limit has the runtime give back free pages before it takes others.
+func limitFor(live uint64, crowds bool) int64 {
+	const leastGarbage = 2 << 20
+	if !crowds {
+		return math.MaxInt64
+	}
+	limit := readMetric("/memory/classes/total:bytes") + live + max(live*scantGarbage/100, leastGarbage)
+	for _, class := range [...]string{"objects", "free", "released"} {
+		limit -= readMetric("/memory/classes/heap/" + class + ":bytes")
+	}
+	return int64(limit)
 }
 
 func readMetric(name string) uint64 {
