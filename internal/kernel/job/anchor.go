@@ -250,7 +250,7 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 			"see `rookery jobs`, and use `rookery attach` or `rookery kill --discard`", n.ID, uncollected)
 		return
 	}
-	if start.Detached && uncollected > 0 && vm.Of(n).DiskIsFull() { // each may keep LeastOutput whatever the disk says
+	if start.Detached && uncollected > 0 && vm.Of(n).DiskIsFull() { // each may keep some output whatever the disk says
 		refuse(n, from, "the disk that holds the chip's state has no room for the results of more jobs: "+
 			"see `rookery jobs`, and use `rookery attach` or `rookery kill --discard`")
 		return

@@ -146,13 +146,14 @@ func (tr *transcript) room(n *node.Node, stream message.Stream) int {
 	return int(max(0, int64(at.credit)-(tr.logs[stream].end-at.offset)))
 }
 
-// limit is the size that the transcript may grow to.
+// limit is the size that the transcript may grow to. However much the others have, it may have what a client could be owed.
 func (tr *transcript) limit(n *node.Node) int64 {
+	least := int64(n.Self().UnderWay())
 	if vm.Of(n).DiskIsShort() {
-		return message.LeastOutput
+		return least
 	}
 	others := part.Of(n).output - tr.size
-	return min(max(int64(n.Self().MostOutput())-others, message.LeastOutput), message.MostOutput)
+	return min(max(int64(n.Self().MostOutput())-others, least), message.MostOutput)
 }
 
 // droppable is at most what trim can free.

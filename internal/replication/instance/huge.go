@@ -47,7 +47,7 @@ func mapProgramInHugePages() {
 func growInHugePages(cfg Config, ballast int) {
 	const firstHeap, smallGrowth = 8 << 20, 4 << 20 // the first is more than a process has when it starts
 	// Even unused, each 64 MiB costs the runtime some memory. And a heap that shrinks gives back little of a huge page.
-	hugeGrowth := int(min(128<<20, (32<<30)/int64(neighbours(cfg.Chip)), shareOfMemory(cfg)/4))
+	hugeGrowth := int(min(128<<20, (32<<30)/int64(neighbours(cfg.Chip)), max(shareOfMemory(cfg)/4, hugePage)))
 	room := untouched(smallGrowth + hugeGrowth)
 	start := uintptr(unsafe.Pointer(&room[0]))
 	first, huge := nextHugePage(start-uintptr(ballast+firstHeap)), nextHugePage(start+smallGrowth)

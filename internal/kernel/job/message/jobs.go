@@ -15,8 +15,6 @@ func init() {
 const (
 	// MostOutput is how much of stdout and stderr together is kept for one job.
 	MostOutput = 64 << 20
-	// LeastOutput is how much it may have once the output of all jobs takes an eighth of the kernel's memory, or the disk is short.
-	LeastOutput = Window
 	// MostFinished is how many jobs may wait on one kernel to be collected.
 	MostFinished = 256
 )
