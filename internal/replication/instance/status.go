@@ -8,6 +8,7 @@ import (
 
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
+	"rookery/internal/tuning"
 )
 
 // The states of an instance. One that is dead or paused does not answer.
@@ -55,6 +56,7 @@ type Status struct {
 	ClockAhead time.Duration `json:"clock_ahead,omitempty"`
 	// VerifiedAgo, unless it is zero, says that State shows all damage to its files that is older: see Verify.
 	VerifiedAgo time.Duration `json:"verified_ago,omitempty"`
+	Uses        tuning.Uses   `json:"uses,omitempty"`
 }
 
 // KernelStatus describes one kernel.
