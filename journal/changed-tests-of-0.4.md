@@ -50,3 +50,8 @@ A bug may stay only if no right answer can be had, and then must not pass in sil
 | [K75](bugs/K75-host-runs-what-a-job-is-writing.md) | None: one design was rejected by reading | No: 125, and the job's version is kept |
 | [aq7](bugs/aq7-hosts-nonblocking-open-fails.md) | None: two other fixes rest on the lease, but it is not shown that they must | The host's program gets `EAGAIN`. Rookery says nothing |
 | [bk3](bugs/bk3-rsync-cannot-fill-a-read-only-top.md) | None. The guest is root, whom Linux lets fill the directory. That a test demands the refusal is a choice | No: `EACCES` |
+
+## Two changes that came before those
+A model that did not write them read them in `git diff 6d5399bb 35489534`.
+- `TestAnotherUsersRemovedFileDoesNotOutlastItsServerInSilence` accepts status 0 only if the host's reader has got the job's bytes, which is the right result. Its second case kills the server later, and demands 125 as before. As strict.
+- `spec/leases` now allows a Problem with no conflict, only after a deputy was killed in its call. There two histories leave one state, and the old model let the other of them pass with a Note. So a silent wrong answer has become a loud doubt.
