@@ -22,6 +22,7 @@ type liveUpdate struct {
 	// before is a fetch or a flush that it needs, and after the flush that it ends with. It does not have the turn during either.
 	before, after              node.Ask
 	admitted, probed, reserved bool
+	awaitedOutput              bool
 	refusal                    error
 	answer                     any
 }
@@ -187,7 +188,7 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 	in.Unfetched = in.Unfetched && in.Size > 0
 	in.live.neverFetched = in.live.neverFetched && in.Unfetched
 	if in.Mode&0o777 != was.Mode&0o777 {
-		in.Denied = v.deniedBy(in.Mode)
+		in.Denied, in.live.filler = v.deniedBy(in.Mode), v.fillerOf(in.Mode)
 	}
 	if in.directory != nil && in.Denied&^was.Denied&abi.X_OK != 0 {
 		gatewayPart.Of(t.Node).shut(t.Node, r.File.Inode)
@@ -198,6 +199,7 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 		t.Node.Tell(v.Anchor, noteOwner{v.Mount})
 	}
 	if in.live.kept {
+		in.noteWriting(t.Node, r.File, r.Edit)
 		changed := in.dirtOf(r.Edit, &was)
 		if patches {
 			changed = in.patchOf(r.Edit, changed)
