@@ -1,4 +1,4 @@
-# st1: another job misses a job's latest output in their folder
+# st1: another job missed a job's latest output in their folder
 
 **How it showed.** One job printed to `>log` in its folder, and then told a second job so through `/tmp`. That one read `log` by name, and missed the last line in 9 rounds of 30, with no fault.
 
@@ -6,9 +6,17 @@
 
 **Cause.** Only a job's own processes, and its visitors, know that a name is one of its streams. A sign that goes through the folder or a lock there waits for the output. One through `/tmp`, a volume or a socket does not.
 
-**Still open:** test/open/st1-another-job-misses-output. A right answer can be had, and neither way to it has been built.
+**Fix.** As a job starts, each file of its folders that an output goes to lists that output, until the job is forgotten (`fs/printers.go`). Such a file's attributes are not relied on, as a restless one's are not.
+Its home has the output written and the folder checked before each read, `stat` or change of its bytes. That is the wait of `spec/aliases`, made by the home for a caller that does not know the alias. The model has one job, and was not extended.
 
-| option | verdict |
+| option | verdict, by reading |
 |---|---|
-| Have each print wait for the host while another job has the folder | Small. But all tests that run side by side under `riscv64` share one folder, and would pay a round trip for each write |
-| Put the aliases in the inode's attributes, by the host's number, at the gateway | The better one. Each job's open, `stat` and read then meets them, and `Context.Aliases` can go |
+| Have each print wait for the host while another job has the folder | All tests that run side by side under `riscv64` share one folder, and would pay a round trip for each write. A job's start would wait for the others' anchors |
+| Have prints wait from another job's first use of the file | One `ls -l` would slow a build's log for good |
+| **List the outputs at the file** | Only those who use that file pay |
+
+**Test.** `TestAnotherJobsUseOfAnOutputFollowsWhatWasPrinted`.
+
+**Cost.** Two messages for each output that is in a folder. A message to the printer's anchor for each use of that file, which waits for a stopped client.
+
+**Left.** An output that the host moves into the folder after its job has begun is not listed, and loads from a mapping do not wait.

@@ -168,6 +168,7 @@ type fetchAttributes struct {
 	collected bool
 	stores    node.Ask
 	census    *census
+	printers  *printersWait
 	excerpt   node.Ask
 	check     node.Ask
 	fetch     node.Ask

@@ -237,7 +237,7 @@ func (g *gateway) isEvictable(n *node.Node, name node.Name) bool {
 		return false
 	}
 	return in.object == nil && !in.isOpen() && !in.line.Busy() && in.owners == nil && in.UID == cred.NoID && in.GID == cred.NoID &&
-		in.live.fetching == 0 && writerPart.Of(n).dirty[name] == nil && !isWatched(n, name)
+		in.live.fetching == 0 && !in.hasPrinters() && writerPart.Of(n).dirty[name] == nil && !isWatched(n, name)
 }
 
 func hostStat(file *hostFile, in *inode) foldermsg.Stat {

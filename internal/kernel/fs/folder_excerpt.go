@@ -41,7 +41,7 @@ func (e *excerpt) read(file *Ref, offset int64, size int) ([]byte, bool) {
 
 // Install takes effect on arrival at the file's home, and so before the recall.
 func (e *excerpt) Install(n *node.Node) {
-	if in := part.Of(n).inodes.Get(e.File.Inode); e.Lent && in != nil && in.isFlushed(n, e.File.Inode, e.Flushes) && !in.Shown {
+	if in := part.Of(n).inodes.Get(e.File.Inode); e.Lent && in != nil && in.isFlushed(n, e.File.Inode, e.Flushes) && !in.Shown && !in.hasPrinters() {
 		in.live.excerpt = e
 	}
 }

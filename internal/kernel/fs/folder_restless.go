@@ -71,7 +71,7 @@ func (markRestless) apply(_ *node.Task, in *inode) (any, error) {
 	return nil, nil
 }
 
-func (in *inode) isRestless() bool { return in.live != nil && in.live.restless }
+func (in *inode) isRestless() bool { return in.live != nil && in.live.restless || in.hasPrinters() }
 
 func (g *gateway) isRestless(file *hostFile) bool {
 	return slices.ContainsFunc(g.folders, func(f *folder) bool { return f.restless[file.seen.ID] })
@@ -80,8 +80,14 @@ func (g *gateway) isRestless(file *hostFile) bool {
 // awaitRestless comes first in a request. It returns an excerpt that has all of its read, or nil if the inode will do.
 func (r *fetchAttributes) awaitRestless(t *node.Task) (*excerpt, error) {
 	if !r.excerpt.Begun() {
+		if r.begun || r.Want == wantAsForRead {
+			return nil, nil
+		}
+		if err := awaitPrinters(t, r.File.Inode, &r.printers); err != nil {
+			return nil, err
+		}
 		in := part.Of(t.Node).inodes.Look(r.File.Inode)
-		if r.begun || r.Want == wantAsForRead || in == nil || !in.isRestless() {
+		if in == nil || in.live == nil || !in.live.restless {
 			return nil, nil
 		}
 		// Its mappings could not follow an excerpt.

@@ -24,7 +24,7 @@ const (
 	leastStretch, mostStretch = 64 << 10, caps.MaxTransfer
 	// From leastRun on, as much again is asked for ahead. All streams share so many times node.Core.UnderWay.
 	leastRun, unreadWindows = 512 << 10, 4
-	mostStreams          = 8
+	mostStreams             = 8
 	// A file of up to mostCopied is granted page by page after all, once stretches have gone through it so many times.
 	mostCopied, timesStreamed = 64 << 20, 2
 	// A file that is not stored is read by stretches only if it has leastSkimmed. A kernel remembers the last mostSkimmed of those.

@@ -101,11 +101,19 @@ type update struct {
 	mappings       *search
 	census         *census
 	live           *liveUpdate
+	printers       *printersWait
+	begun          bool       // it is past those
 	telling        node.Round // the shards of a directory, once its group for children has changed
 }
 
 func (r *update) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
+	if !r.begun && r.File.Volume.Kind == Live && movesBytes(r.Edit) {
+		if err := awaitPrinters(t, r.File.Inode, &r.printers); err != nil {
+			return nil, err
+		}
+		r.begun = true
+	}
 	if r.expose.Begun() && r.exposeBaseNames(t) == node.ErrWait {
 		return nil, node.ErrWait // it has claimed the name, and must let go of it even if the job has ended
 	}

@@ -38,7 +38,7 @@ type alias struct {
 type streamName struct {
 	Job    message.JobID
 	Stream message.Stream
-	// Visited says that it is used by a visitor, who must not hold the job up.
+	// Visited says that it is used by a visitor or another job, who must not hold the job up.
 	Visited bool
 }
 
@@ -60,43 +60,71 @@ func (s streamName) find(n *node.Node) (*job, *alias, *outputFile) {
 
 // aliasing gives a job's first process the aliases of its streams.
 type aliasing struct {
-	next    message.Stream
-	path    *fs.Path
+	next message.Stream
+	path *fs.Path
+	// found says that path has been looked up, as the last of aliases. listing is the wait for its file to list the stream.
+	found   bool
+	listing node.Ask
 	aliases []fs.Alias
 }
 
 // step returns no error but ErrWait.
 func (a *aliasing) step(t *node.Task, j *job, p *proc.Program) error {
-	for ; a.next <= message.Stderr && len(j.folders) > 0; a.next, a.path = a.next+1, nil {
+	for ; a.next <= message.Stderr && len(j.folders) > 0; a.next, a.path, a.found, a.listing = a.next+1, nil, false, (node.Ask{}) {
 		file, isFile := j.streams.identify(a.next, &j.start)
-		named := !strings.HasSuffix(file.Path, message.Deleted) && file.Path != ""
 		if !isFile { // one that has no name in the folders may get one from the host
 			continue
 		}
-		alias := fs.Alias{Home: t.Node.ID, HostInode: file.Inode, Stream: streamName{Job: j.id, Stream: a.next}}
-		if named {
-			if a.path == nil {
-				a.path = newPathFor(p, file.Path)
-			}
-			stat, err := a.path.Stat(t)
-			if err == node.ErrWait {
+		if !a.found {
+			if err := a.find(t, j, p, file); err != nil {
 				return err
 			}
-			alias.Inode = stat.Ino
 		}
-		a.aliases = append(a.aliases, alias)
+		if alias := a.aliases[len(a.aliases)-1]; alias.Inode != 0 && a.next != message.Stdin {
+			if printed, lists := a.path.Printed(forVisitors(alias)); lists {
+				if !a.listing.Begun() {
+					j.printed = append(j.printed, printed)
+				}
+				if err := printed.Begin(t, &a.listing); err != nil {
+					return err
+				}
+			}
+		}
 	}
 	if len(a.aliases) > 0 {
 		visited := slices.Clone(a.aliases)
 		for i, alias := range visited {
-			name := alias.Stream.(streamName)
-			name.Visited = true
-			visited[i].Stream = name
+			visited[i] = forVisitors(alias)
 		}
 		j.view.Aliases = p.FS.WithAliases(visited).Aliases
 		p.FS, a.aliases = p.FS.WithAliases(a.aliases), nil
 	}
 	return nil
+}
+
+// find adds the next stream's alias, or returns ErrWait.
+func (a *aliasing) find(t *node.Task, j *job, p *proc.Program, file message.FileName) error {
+	alias := fs.Alias{Home: t.Node.ID, HostInode: file.Inode, Stream: streamName{Job: j.id, Stream: a.next}}
+	if !strings.HasSuffix(file.Path, message.Deleted) && file.Path != "" {
+		if a.path == nil {
+			a.path = newPathFor(p, file.Path)
+		}
+		stat, err := a.path.Stat(t)
+		if err == node.ErrWait {
+			return err
+		} else if err == nil {
+			alias.Inode = stat.Ino
+		}
+	}
+	a.aliases, a.found = append(a.aliases, alias), true
+	return nil
+}
+
+func forVisitors(alias fs.Alias) fs.Alias {
+	name := alias.Stream.(streamName)
+	name.Visited = true
+	alias.Stream = name
+	return alias
 }
 
 func newPathFor(p *proc.Program, path string) *fs.Path {

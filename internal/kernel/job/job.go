@@ -50,10 +50,12 @@ type job struct {
 	// leftLocks says that its owner has left while it had a lock on a stream, and lostLocks that another has come since.
 	leftLocks, lostLocks bool
 
-	view      fs.Context
-	volumes   []openedVolume // the named ones
-	mounted   []fs.Ref       // the top of each of start.Mounts
-	folders   []fs.Volume    // those that are live
+	view    fs.Context
+	volumes []openedVolume // the named ones
+	mounted []fs.Ref       // the top of each of start.Mounts
+	folders []fs.Volume    // those that are live
+	// printed are the files of those that its outputs go to.
+	printed   []fs.Printed
 	streams   *streams
 	inherited inheritance
 	launch    launch
@@ -304,6 +306,9 @@ func (j *job) forget(n *node.Node) {
 func (j *job) releaseView(n *node.Node) {
 	fs.ReleaseJob(n, j.view)
 	j.releasePath(n)
+	for _, file := range j.printed {
+		file.End(n)
+	}
 	for _, v := range j.folders {
 		fs.UnmountFolder(n, v)
 	}
