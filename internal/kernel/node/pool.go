@@ -59,11 +59,25 @@ func (c *Core) MostBuffered() uint64 {
 }
 
 // MostOutput bounds what a kernel keeps of its jobs' output. It follows the share too, since all the kernels may keep that much at once.
+// The first part of that is left to what its streams have under way.
 func (c *Core) MostOutput() uint64 {
+	const underWay = 3 << 20
 	if c.Rationed() {
-		return min(c.Memory/8, c.Share/4)
+		return min(c.Memory/8, max(c.Share/4, underWay)-underWay)
 	}
 	return c.Memory / 8
+}
+
+// The range of UnderWay.
+const LeastUnderWay, MostUnderWay = 64 << 10, 1 << 20
+
+// UnderWay bounds the bytes that one stream has between its ends. On their way they are in the heaps of several processes many times over,
+// as messages, entries of logs and garbage, where they count against no allowance and cannot go to a disk. So it is a small part of the share.
+func (c *Core) UnderWay() int {
+	if c.Rationed() {
+		return int(min(max(c.Share/256, LeastUnderWay), MostUnderWay))
+	}
+	return MostUnderWay
 }
 
 // Rationed reports that the host's memory is the limit, and not the chip's.
