@@ -33,6 +33,7 @@ const (
 	RoamingMemfds               // caps/proxy.go: a new memfd may be lodged
 	Skimming                    // fs/stretch.go: a large file in memory is read from afar with no grant for each page
 	Scans                       // fs/scan.go: a kernel that walks a tree is granted a whole directory
+	Retention                   // fs/folder_retained.go: a folder's server keeps cached files open, so that their opens send nothing
 	Announcements               // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
@@ -88,6 +89,7 @@ var names = [count]string{
 	RoamingMemfds:    "roaming-memfds",
 	Skimming:         "skimming",
 	Scans:            "scans",
+	Retention:        "retention",
 	Announcements:    "announcements",
 	NameLoans:        "name-loans",
 	PrefixLoans:      "prefix-loans",

@@ -2,6 +2,7 @@
 //
 // The guest opens a name that the chip has cached, or makes it. It may cut the file as it opens it, and then writes and closes it. Its write is flushed later. At any time the
 // host moves the file to where the chip knows no name, and may put another at the old one. Once the open has returned, the server may be lost with its descriptor.
+// The server may also retain the file before any open. The open then returns at once, and is told of late, or when the gateway recalls that.
 //
 // Properties:
 //   - Each change reaches the file that the guest has opened, and no other. Only after a lost server may it be rescued elsewhere instead.
@@ -23,6 +24,9 @@ var variants = map[string]string{
 	"by-name":     "the next server changes whatever file is at the path",
 	"dropped":     "the next server drops a change of a file that has left its path",
 	"bare-create": "a file that an open makes is held only by a later Hold",
+	"early-drop":  "the server drops a retained file before the guest's kernel has answered the recall",
+	"mute-recall": "a kernel answers that recall, and does not tell of its open",
+	"offered":     "a kernel counts a file as retained before the server has taken it",
 }
 
 var variant string
@@ -48,16 +52,31 @@ const (
 	hold
 	change
 	release
+	retain
+	drop
+)
+
+// The stages of a retention.
+const (
+	offered = iota + 1
+	granted
+	recalling
+	dropped
 )
 
 type state struct {
 	stage, cached, opened        uint8
 	made, wrote, flushed, closed bool
-	toServer                     [5]uint8
+	toServer                     [7]uint8
 	// answer is that of a Hold or a Create: 1 if the file is held, and 2 if it is not.
 	answer uint8
 
+	// untold says that the open has returned with no Hold.
+	retention uint8
+	untold    bool
+
 	atPath, held uint8
+	retained     uint8
 	moved, lost  bool
 	changed      [3]bool
 	strayed      bool
@@ -66,6 +85,7 @@ type state struct {
 func next(x *search.Stepper[state]) {
 	guest(x)
 	server(x)
+	retention(x)
 	s := &x.From
 	if s.atPath == none && !s.moved && !s.made {
 		x.Try(search.Step{Format: "the host makes the file"}, func(t *state) { t.atPath = first })
@@ -75,10 +95,50 @@ func next(x *search.Stepper[state]) {
 		x.Try(search.Step{Format: "the host moves it away, and puts another there"}, func(t *state) { t.atPath, t.moved = second, true })
 	}
 	if s.stage == open && !s.lost {
-		x.Try(search.Step{Format: "the server is lost"}, func(t *state) { t.held, t.lost = none, true })
+		x.Try(search.Step{Format: "the server is lost"}, func(t *state) { t.held, t.retained, t.lost = none, none, true })
 	}
 	if s.cached != s.atPath {
 		x.Try(search.Step{Format: "the chip hears of the name"}, func(t *state) { t.cached = t.atPath })
+	}
+}
+
+func retention(x *search.Stepper[state]) {
+	s := &x.From
+	try := func(format string, act func(*state)) { x.Try(search.Step{Format: format}, act) }
+	tell := func(t *state) {
+		if t.untold {
+			t.untold = false
+			search.Push(t.toServer[:], hold)
+		}
+	}
+	switch {
+	case s.retention == none && s.stage == looking && s.cached == first:
+		try("the gateway offers the file", func(t *state) {
+			t.retention = offered
+			search.Push(t.toServer[:], retain)
+		})
+	case s.retention == offered && (s.retained != none || variant == "offered"):
+		try("the kernel hears that it is retained", func(t *state) { t.retention = granted })
+	case s.retention == granted:
+		try("the gateway recalls that", func(t *state) {
+			if t.retention = recalling; variant == "early-drop" {
+				search.Push(t.toServer[:], drop)
+			}
+		})
+	case s.retention == recalling:
+		try("the kernel answers, and the gateway has the file dropped", func(t *state) {
+			if variant != "mute-recall" {
+				tell(t)
+			}
+			t.retention = dropped
+			search.Push(t.toServer[:], drop)
+		})
+	}
+	if s.stage == looking && s.cached == first && (s.retention == granted || s.retention == recalling) {
+		try("the guest opens the retained file", func(t *state) { t.stage, t.opened, t.untold = open, first, true })
+	}
+	if s.untold {
+		try("the open is told of", tell)
 	}
 }
 
@@ -106,7 +166,7 @@ func guest(x *search.Stepper[state]) {
 		try("the open returns", func(t *state) { t.stage = open })
 	case s.stage == open && !s.wrote:
 		try("the guest writes", func(t *state) { t.wrote = true })
-	case s.wrote && !s.closed && (s.flushed || variant == "early-close"):
+	case s.wrote && !s.closed && !s.untold && (s.flushed || variant == "early-close"):
 		try("the server is told of the close", func(t *state) {
 			t.closed = true
 			search.Push(t.toServer[:], release)
@@ -135,12 +195,20 @@ func server(x *search.Stepper[state]) {
 			t.atPath, t.held, t.answer = first, first, 1
 		case message == hold && (t.atPath == t.opened || variant == "unchecked" && t.atPath != none):
 			t.held, t.answer = t.atPath, 1
+		case message == hold && t.retained == t.opened:
+			t.held = t.retained
 		case message == hold:
 			t.answer = 2
 		case message == release:
 			t.held = none
+		case message == retain && t.atPath == first:
+			t.retained = first
+		case message == retain, message == drop:
+			t.retained = none
 		case t.held != none:
 			t.changed[t.held] = true
+		case t.retained == t.opened:
+			t.changed[t.opened] = true
 		case t.atPath == t.opened:
 			t.changed[t.opened] = true
 		case t.lost && variant == "by-name" && t.atPath != none:

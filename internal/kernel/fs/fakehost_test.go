@@ -118,6 +118,7 @@ type fakeServer struct {
 	inbox, outbox []any
 	told          map[*fakeFile]map[string]foldermsg.Stat
 	flocks        map[*fakeFile]int16
+	retained      map[foldermsg.Handle]*fakeFile
 
 	// These outlast an attachment, as a ledger does.
 	results map[uint64]foldermsg.Result
@@ -127,8 +128,10 @@ type fakeServer struct {
 	// letsGo has it forget a file when that is closed.
 	letsGo bool
 
-	lists, fetches int
+	lists, fetches, holds int
 }
+
+const mostFakeRetained = 6
 
 func (s *fakeServer) step() {
 	m := s.inbox[0]
@@ -155,9 +158,22 @@ func (s *fakeServer) step() {
 				answer.Unheld = append(answer.Unheld, foldermsg.Unheld{File: target.Handle, Errno: abi.ESTALE})
 			}
 		}
+		for _, handle := range m.Dropped {
+			delete(s.retained, handle)
+		}
+		for _, offered := range m.Retain.Files {
+			if f := s.find(path.Join(m.Retain.Path, offered.Name)); f.state().ID != offered.ID {
+				continue
+			} else if answer.Full = len(s.retained) == mostFakeRetained; !answer.Full {
+				s.retained[offered.Handle], answer.Retained = f, append(answer.Retained, offered.Handle)
+			}
+		}
+		s.holds++
 		s.outbox = append(s.outbox, answer)
+	case foldermsg.Idle:
+		clear(s.retained)
 	case foldermsg.Locate:
-		if f := s.files[m.File]; f != nil {
+		if f := cmp.Or(s.files[m.File], s.retained[m.File]); f != nil {
 			s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Path: s.find(".").pathTo(f), Stat: f.stat()})
 		} else {
 			s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Errno: abi.ESTALE})
@@ -267,6 +283,8 @@ func (s *fakeServer) presumed(target *foldermsg.Target) foldermsg.State {
 
 func (s *fakeServer) open(target *foldermsg.Target) *fakeFile {
 	if f := s.find(target.Path); f != nil && f.state().ID == s.presumed(target).ID {
+		s.files[target.Handle] = f
+	} else if f := s.retained[target.Handle]; f != nil {
 		s.files[target.Handle] = f
 	}
 	return s.files[target.Handle]

@@ -27,7 +27,7 @@ import (
 // up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
-// folder_open.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,
+// folder_open.go, folder_retained.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,
 // folder_blocked.go what follows a server's loss, and folder_absence.go what follows a server's return.
 
 func init() {
@@ -116,6 +116,8 @@ type folder struct {
 	holds   map[node.Name]*holder
 	holders []*holder
 	tracing int
+	// retention is nil while its server has been offered nothing.
+	retention *retention
 	// followed are the files that guests watch, as far as its server has been told.
 	followed map[node.Name]bool
 	// writers are the kernels that may have changes to flush, each with the serial of its enrolment.
@@ -212,6 +214,7 @@ func (g *gateway) tidy(n *node.Node, f *folder) {
 		g.send(n, f)
 	case !f.toldIdle || f.toldInUse != (len(f.held) > 0):
 		f.toldIdle, f.toldInUse, f.outlived = true, len(f.held) > 0, len(f.held) > 0
+		f.endRetention(n)
 		g.dropWrittenPages(n, f)
 		g.dropOrphans(n)
 		n.TellClient(f.servers[0], foldermsg.Idle{InUse: f.toldInUse})
@@ -409,5 +412,6 @@ func (o noteOwner) Deliver(n *node.Node, _ node.ID) {
 // folderLeftovers is zero on a kernel once no folder is served or mounted.
 func folderLeftovers(n *node.Node) int {
 	g, w := gatewayPart.Of(n), writerPart.Of(n)
-	return len(g.folders) + len(g.mounts) + g.files.Len() + g.inodes.Len() + g.packed.Len() + len(g.inbox) + len(w.dirty) + len(w.enrolments) + w.naming + len(openFilesPart.Of(n).counts)
+	return len(g.folders) + len(g.mounts) + g.files.Len() + g.inodes.Len() + g.packed.Len() + len(g.inbox) + len(w.dirty) + len(w.enrolments) + w.naming +
+		len(openFilesPart.Of(n).counts) + len(retainedPart.Of(n).in)
 }

@@ -88,6 +88,7 @@ func (c *liveChip) fromServer(peer machine.Peer, m any) {
 func (c *liveChip) attach(s *fakeServer) {
 	c.lastPeer++
 	s.peer, s.told, s.flocks = c.lastPeer, map[*fakeFile]map[string]foldermsg.Stat{}, map[*fakeFile]int16{}
+	s.retained = map[foldermsg.Handle]*fakeFile{}
 	c.fromServer(s.peer, foldermsg.Serve{Folder: s.folder, Privileged: true})
 }
 

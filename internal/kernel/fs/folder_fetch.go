@@ -220,6 +220,9 @@ func (r refreshed) Install(n *node.Node) {
 		file.shift = r.Stat.Shift
 	}
 	was, now := file.seen.Version, r.Stat.Version
+	if was != now && file.directory == nil {
+		g.unretain(n, r.Inode)
+	}
 	rewritten := hasOtherBytes(was, now)
 	if file.content != (image.Hash{}) && r.Stat.Content != (image.Hash{}) {
 		rewritten = file.content != r.Stat.Content

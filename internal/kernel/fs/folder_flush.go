@@ -498,6 +498,9 @@ func (r *recordFlush) record(n *node.Node, g *gateway, f *folder) bool {
 	if err != nil {
 		return false
 	}
+	if file.directory == nil {
+		g.unretain(n, name)
+	}
 	before := f.journal.bytes
 	for _, m := range r.Changes {
 		if m.File = target; m.Sets&foldermsg.SetsMode != 0 {

@@ -16,7 +16,7 @@ import (
 // server holds a descriptor of each file and directory that stays open. If the host takes the name that the chip knows, that tells
 // where it has gone, and serves for reads and writes if it has gone altogether.
 //
-// An open or a chdir waits for that (folder_open.go), and a close is told at once. Of a running program or a mount, a
+// An open or a chdir waits for that (folder_open.go), and a close is told at once. Of a retained file, a running program or a mount, a
 // kernel tells only when it has had that for a moment, or before output, by which the host could learn of it.
 
 func init() { codec.Register(tellHeld{}, (*heldTimer)(nil), (*tracer)(nil), (*holder)(nil)) }
@@ -224,6 +224,9 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 		})
 		if h.awaited {
 			h.hurry(t.Node)
+		}
+		if f.retention != nil && len(f.retention.leaving) > 0 { // their drop may wait for this
+			g.changed.WakeAll()
 		}
 	}
 	if err := h.question.wait(t); err == node.ErrWait {

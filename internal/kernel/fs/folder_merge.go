@@ -55,6 +55,7 @@ type listingMerge struct {
 	dir            node.Name
 	begun, applied bool
 	freeze         freeze
+	displaced      []node.Name // the retained files that may lose their paths
 	refreshes      node.Round
 	transitions    []*transition
 }
@@ -111,6 +112,9 @@ func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 	}
 	if err := m.freeze.round.Wait(); err != nil {
 		return err
+	}
+	if !m.applied && g.mayBeOpenUntold(m.displaced) {
+		return g.changed.Wait(t)
 	}
 	if !m.applied && g.isDirectory(m.dir) {
 		m.applied = true
@@ -223,6 +227,9 @@ func (sh *shard) names() (names []string) {
 // freezeAffected freezes the directory if its names differ, and any that has moved into it, with the one that this has left.
 func (m *listingMerge) freezeAffected(t *node.Task, g *gateway, f *folder) {
 	for _, d := range m.differences(t.Node, g, f) {
+		if old := part.Of(t.Node).shards.Look(m.dir).entry(d.name); old.exists() {
+			m.displaced = append(m.displaced, g.retainedAt(old.Inode)...)
+		}
 		if m.freeze.add(t, m.dir); d.stat == nil {
 			continue
 		}
@@ -231,6 +238,7 @@ func (m *listingMerge) freezeAffected(t *node.Task, g *gateway, f *folder) {
 			m.freeze.add(t, g.files.Look(moved).parent())
 		}
 	}
+	g.unretain(t.Node, m.displaced...)
 }
 
 func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {

@@ -98,6 +98,10 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 			return err
 		}
 	}
+	// The server must know who has a file open before that loses its name.
+	if c.op != foldermsg.Create && g.unretain(n, moved.Inode, c.entries[1].Inode) {
+		return g.changed.Wait(t)
+	}
 	// Once it has no name, only the servers that hold it can change it.
 	if doomed := c.doomed(); c.flushDoomed.Begun() || f != nil && f.writers[doomed.Home] != 0 && g.isHeldApartFrom(f, doomed) {
 		if err := c.flushDoomed.Do(t, doomed.Home, &flushFile{File: doomed}); err != nil {

@@ -68,6 +68,8 @@ type hostFile struct {
 	// reads and opens have the last of each mount.
 	reads, opens []mountRead
 	sharing      sharing
+	// offerAfter is when a server may next be asked to retain it.
+	offerAfter int64
 	// spared says that its home has found it nameless and unused while it was held. An open tells the gateway first, and would
 	// never catch a file that the host keeps replacing if each version were released under it.
 	spared bool
@@ -346,6 +348,7 @@ func (g *gateway) addNumbers(names []Listed) {
 
 // release lets the inode of a file with no name go, once it is closed.
 func (g *gateway) release(n *node.Node, name node.Name) {
+	g.unretain(n, name)
 	file := g.files.Get(name)
 	g.unindex(name, file)
 	if file.released = true; !g.unanswered(file.lastChange) {

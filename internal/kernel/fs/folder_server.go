@@ -236,6 +236,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 	case foldermsg.Kept:
 		g.takeKept(n, f, m.Files)
 	case foldermsg.Held:
+		g.takeRetained(n, f, &m)
 		f.answer(m.Question, 0, m)
 	case foldermsg.Located:
 		if q := f.question(m.Question); q != nil && m.Errno == 0 && m.Path == "" {
@@ -296,6 +297,7 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 		j := &f.journal
 		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
 		f.batch, f.restless = nil, nil
+		f.endRetention(n)
 		for _, q := range f.questions {
 			q.sent = false
 		}

@@ -68,7 +68,7 @@ var descriptorsTaken atomic.Int64
 func (u use) take(count int) bool {
 	for {
 		taken := descriptorsTaken.Load()
-		if taken+int64(count) > u.ceiling() {
+		if taken+int64(count) > u.room() {
 			return false
 		} else if descriptorsTaken.CompareAndSwap(taken, taken+int64(count)) {
 			return true
@@ -77,6 +77,28 @@ func (u use) take(count int) bool {
 }
 
 func (u use) ceiling() int64 { return int64(descriptorLimit()) * int64(u) / 16 }
+
+// Retained descriptors cannot be closed at will. So they are counted apart, and keep out of what any use up to forLocks may take.
+var descriptorsRetained atomic.Int64
+
+// room is the ceiling for descriptorsTaken.
+func (u use) room() int64 {
+	return min(u.ceiling(), max(u, forServers).ceiling()-descriptorsRetained.Load())
+}
+
+// takeRetained is take for one of those. A process with a low limit, or whose jobs have many files open, does without.
+func takeRetained() bool {
+	const spare = 128
+	if descriptorsTaken.Load() >= forWatches.ceiling() {
+		return false
+	} else if descriptorsRetained.Add(1) > (forServers-forLocks).ceiling()-spare {
+		giveBackRetained()
+		return false
+	}
+	return true
+}
+
+func giveBackRetained() { descriptorsRetained.Add(-1) }
 
 func giveBack(count int) {
 	if descriptorsTaken.Add(-int64(count)) < 0 {

@@ -6,7 +6,7 @@
 //	what it changes         change.go, names.go, bytes.go, attributes.go, override.go
 //	when that goes wrong    conflict.go, refuge.go
 //	exactly once            ledger.go, sync.go, replay.go
-//	descriptors             budget.go, held.go, follow.go, writing.go
+//	descriptors             budget.go, held.go, retained.go, follow.go, writing.go
 //	locks and times         locks.go, clock.go
 //
 // Three rules hold everywhere:

@@ -23,6 +23,11 @@ func (s *server) openFromFoothold(path string) (file, error) {
 			footholds = append(footholds, held.fd)
 		}
 	}
+	for _, retained := range s.handles.retained {
+		if retained.kind == unix.S_IFDIR {
+			footholds = append(footholds, retained.fd)
+		}
+	}
 	for _, fd := range footholds {
 		at := shownPath(file{fd: fd})
 		below, _ := filepath.Rel(above, at) // or else it is not local

@@ -13,6 +13,9 @@ type handles struct {
 	open map[foldermsg.Handle]*heldFile
 	// mapped counts those of open that guests have mapped.
 	mapped map[foldermsg.FileID]int
+	// retainedAt has the regular files of retained, by their names.
+	retained   map[foldermsg.Handle]*retainedFile
+	retainedAt map[event]*retainedFile
 	// watched are as in foldermsg.Hold.
 	watched map[foldermsg.Handle]*watchedFile
 	// These are as in departed.go.
@@ -40,6 +43,8 @@ type heldFile struct {
 func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {
 	if f := h.open[handle]; f != nil {
 		return f.fd, true
+	} else if f := h.retained[handle]; f != nil {
+		return f.fd, true
 	}
 	return h.generations.get(handle)
 }
@@ -58,6 +63,9 @@ func (h *handles) dropUnlinked() {
 func (h *handles) close() {
 	for handle := range h.open {
 		h.release(handle)
+	}
+	for handle := range h.retained {
+		h.dropRetained(handle)
 	}
 	h.generations.close()
 	h.reported.close()

@@ -50,13 +50,19 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 			return err
 		}
 	}
+	for _, handle := range m.Dropped {
+		s.handles.dropRetained(handle)
+	}
+	if m.Retain.Files != nil {
+		answer.Retained, answer.Full = s.retain(m.Retain)
+	}
 	s.sendLater(answer)
 	return nil
 }
 
 // checkRoom fails as Linux does when its table of open files is full.
 func (h *handles) checkRoom() error {
-	if descriptorsTaken.Load() >= forOpens.forJobs(len(h.open)).ceiling() {
+	if descriptorsTaken.Load() >= forOpens.forJobs(len(h.open)).room() {
 		return unix.ENFILE
 	}
 	return nil
@@ -71,7 +77,11 @@ func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 	if h.open == nil {
 		h.open, h.mapped = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}
 	}
-	fd, kept := forOpens.forJobs(len(h.open)).duplicate(f.fd)
+	purpose := forOpens.forJobs(len(h.open))
+	if h.retained[handle] != nil { // its open has returned
+		purpose = forFew
+	}
+	fd, kept := purpose.duplicate(f.fd)
 	if !kept {
 		writer.close()
 		return unix.ENFILE

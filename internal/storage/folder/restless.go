@@ -12,28 +12,39 @@ import (
 // looks shows one moment.
 //
 // Invariant: before the chip is sent what a look has found, it has all that the host changed before that look, or has been told
-// that the directories and the held files of those changes are Restless.
+// that the directories and the held or retained files of those changes are Restless.
 
 // A fileSet has the chip's names of some files and directories.
 type fileSet map[foldermsg.FileID]bool
 
-// unseenChanges returns the directories in use that have events which have not been looked at, and the files that those say were written.
-func (s *server) unseenChanges() (dirs, written fileSet) {
-	dirs, written = fileSet{}, fileSet{}
+// unseenChanges returns the directories in use and the retained files that have events which have not been looked at, and the files that those say were written.
+func (s *server) unseenChanges() (unseen, written fileSet) {
+	unseen, written = fileSet{}, fileSet{}
 	events, overflowed := s.watcher.peek()
 	for e, story := range events {
+		s.addRetained(unseen, e)
 		if d := s.reliedOn()[e.dir]; d != nil && (d.whole || e.name == "" || len(d.knownAmong([]string{e.name})) > 0) {
-			if dirs[d.id] = true; story&foldermsg.Modified != 0 {
+			if unseen[d.id] = true; story&foldermsg.Modified != 0 {
 				written[d.told[e.name].id] = true
 			}
 		}
 	}
 	if overflowed {
 		for id := range s.reliedOn() {
-			dirs[id] = true
+			unseen[id] = true
+		}
+		for at := range s.handles.retainedAt {
+			s.addRetained(unseen, at)
 		}
 	}
-	return dirs, written
+	return unseen, written
+}
+
+// addRetained adds the file that was retained at a name, if any, since guests may have it open.
+func (s *server) addRetained(set fileSet, at event) {
+	if f := s.handles.retainedAt[at]; f != nil {
+		set[f.id] = true
+	}
 }
 
 // isRestless reports whether the host may have changed a held file, and the chip not know that. A write need not move its times.
@@ -50,15 +61,19 @@ func (s *server) noteRestless(ctx context.Context) error {
 // noteRestlessBefore is noteRestless for a report, which the chip takes in file by file. ofChanges says that the host is known to be at work.
 func (s *server) noteRestlessBefore(ctx context.Context, report []foldermsg.Listing, ofChanges bool) error {
 	before := len(s.restless)
-	dirs, written := s.unseenChanges()
-	maps.Copy(s.restless, dirs)
+	unseen, written := s.unseenChanges()
+	maps.Copy(s.restless, unseen)
 	for _, l := range report {
 		for _, e := range l.Entries {
 			written[e.Stat.ID] = written[e.Stat.ID] || l.Stories[e.Name]&foldermsg.Modified != 0
+			s.addRetained(s.restless, event{l.Dir, e.Name})
+		}
+		for _, name := range l.Gone {
+			s.addRetained(s.restless, event{l.Dir, name})
 		}
 	}
 	for handle, held := range s.handles.open {
-		if (ofChanges || len(dirs) > 0 || held.nameless) && !s.restless[held.id] && s.isRestless(handle, held, written) {
+		if (ofChanges || len(unseen) > 0 || held.nameless) && !s.restless[held.id] && s.isRestless(handle, held, written) {
 			s.restless[held.id] = true
 		}
 	}

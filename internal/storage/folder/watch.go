@@ -153,13 +153,20 @@ func (w *watcher) isOpen(e event) bool {
 	return w.opens[e] > 0
 }
 
-func (w *watcher) hasPendingClose(e event) bool {
+// catchUp takes in all that Linux has queued.
+func (w *watcher) catchUp() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.file != nil {
 		w.readLocked()
 		w.signalLocked()
 	}
+}
+
+func (w *watcher) hasPendingClose(e event) bool {
+	w.catchUp()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	return w.stories[e]&foldermsg.Closed != 0
 }
 
@@ -195,12 +202,9 @@ func (w *watcher) take(stories map[event]foldermsg.Story) (events, unwatched []e
 
 // peek returns the events that take would, with their stories, and leaves them pending.
 func (w *watcher) peek() (events map[event]foldermsg.Story, overflowed bool) {
+	w.catchUp()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.file != nil {
-		w.readLocked()
-		w.signalLocked()
-	}
 	events = make(map[event]foldermsg.Story, len(w.pending))
 	for e := range w.pending {
 		events[e] = w.stories[e]

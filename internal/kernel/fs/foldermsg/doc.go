@@ -85,6 +85,7 @@
 //
 // The server keeps descriptors, by Handle, of the files that it has lately written, and of those that it is told to Hold.
 // A guest's open waits for Held, and starts again if that has ESTALE for it. An awaited Create of a regular file counts as its Hold.
+// An open for reading of a file that the server has Retained waits for nothing, and its Hold comes only if it stays open.
 // So a file that the host renames or removes, or whose mode forbids writing, stays the file of a guest that has it open, as on Linux.
 // A chdir waits likewise, and a watch has its file Watched. The next server searches for none of those: what has left its path is ESTALE, and a change of it cannot be made.
 // For a second the server also keeps one of each new version that it reports, so that an open can catch a file that is replaced all the time.

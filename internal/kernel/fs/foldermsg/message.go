@@ -234,12 +234,33 @@ type Hold struct {
 	Unwatched []Handle
 	// Relocked ends the locks that were Kept, and that no Lock has named since.
 	Relocked bool
+	// Retain comes last, after the end of what was retained and is Dropped.
+	Retain  Retain
+	Dropped []Handle
+}
+
+// Retain offers some files of a directory, which guests may then open with no word. Until it is Dropped, or the folder is Idle, the server
+// keeps a descriptor of each that it takes, finds it by that for any question, and says when it is Restless.
+type Retain struct {
+	Dir   FileID
+	Path  string
+	Files []Offered
+}
+
+// An Offered is a directory, or a regular file whose bytes the chip has.
+type Offered struct {
+	Name   string
+	Handle Handle
+	ID     FileID
 }
 
 // Held answers Hold.
 type Held struct {
 	Question uint64
 	Unheld   []Unheld
+	// Retained are those that it has taken of an offer. Full says that it would have taken more, if it had had the descriptors.
+	Retained []Handle
+	Full     bool
 }
 
 // An Unheld is one of Open that the server has no descriptor of. Errno is ESTALE if its Path leads to another file, or to none.
