@@ -233,6 +233,8 @@ type lister struct {
 	all    bool
 	// again asks for another of all the names, if its question has been put already.
 	again bool
+	// ahead says that it is for a walk.
+	ahead bool
 	// byName says that its last question was only about some names.
 	byName bool
 	// bare is the answer, if that HasBareNames.
@@ -269,6 +271,8 @@ func (l *lister) Serve(t *node.Task) (any, error) {
 	} else if err != nil && err != errAbsent && g.isDirectory(l.dir) { // the server does not watch it
 		g.files.Get(l.dir).directory.distrust(l.folder.number)
 		postRecalls(t.Node, l.dir)
+	} else if err == nil && l.ahead {
+		g.offerAhead(t.Node, l.folder, l.dir)
 	}
 	g.changed.WakeAll()
 	return nil, nil
@@ -338,6 +342,9 @@ func (l *lister) ask(t *node.Task, g *gateway) error {
 		m.Question = number
 		return m
 	})
+	if l.ahead { // what the chip has is most likely still there
+		g.offerAhead(t.Node, l.folder, l.dir)
+	}
 	return nil
 }
 

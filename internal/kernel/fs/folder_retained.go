@@ -36,6 +36,8 @@ type retention struct {
 	leaving map[node.Name]bool
 	// kernels are all that have been told of any.
 	kernels node.Set
+	// most bounds the files. It falls once they have filled the server, since room comes back only after a recall.
+	most int
 }
 
 // A retainedBatch is the files of one offer. Only those that its retention has for it still count.
@@ -77,20 +79,28 @@ func (g *gateway) mayOffer(n *node.Node, f *folder, name node.Name) bool {
 }
 
 // offerAround has a file that is being opened retained, with those of its type that are listed near it.
-func (g *gateway) offerAround(n *node.Node, f *folder, name node.Name) {
-	if f.name.Sparse || f.mounts == 0 || !f.isPresent() || !g.mayOffer(n, f, name) {
+func (g *gateway) offerAround(n *node.Node, f *folder, file Ref) {
+	if !g.mayOffer(n, f, file.Inode) {
 		return
 	}
-	at := g.files.Look(name).names[0]
+	at := g.files.Look(file.Inode).names[0]
 	sh := part.Of(n).shards.Look(at.Dir)
-	if sl := sh.slots.byName.Look(at.Name); sl != nil && sl.position != 0 {
-		first := sh.firstAfter(sl.position-1) / retainedAtOnce * retainedAtOnce
-		g.offer(n, f, at.Dir, sl.entry.Type, sh.slots.added[first:])
+	sl := sh.slots.byName.Look(at.Name)
+	if sl == nil || sl.position == 0 {
+		return
+	}
+	first := sh.firstAfter(sl.position-1) / retainedAtOnce * retainedAtOnce
+	if g.offer(n, f, at.Dir, sh.slots.added[first:], func(e Entry) bool { return e.Type == sl.entry.Type }) && f.walk.underWay(n) {
+		f.walk.reads = f.walk.reads || !sl.entry.isDir()
+		g.noteWait(n, f, Ref{file.Volume, at.Dir})
 	}
 }
 
-// offer is for the files of one type among the first of some names of a directory.
-func (g *gateway) offer(n *node.Node, f *folder, dir node.Name, kind uint32, names []position) {
+// offer is for the wanted files among the first of some names of a directory. It reports whether there were any.
+func (g *gateway) offer(n *node.Node, f *folder, dir node.Name, names []position, wanted func(Entry) bool) bool {
+	if f.name.Sparse || f.mounts == 0 || !f.isPresent() {
+		return false
+	}
 	target, err := g.target(f, dir)
 	g.eachAbove(dir, func(_ node.Name, above *hostFile) {
 		if above.directory.frozen { // a merge may be about to take it out of the folder
@@ -98,23 +108,23 @@ func (g *gateway) offer(n *node.Node, f *folder, dir node.Name, kind uint32, nam
 		}
 	})
 	if err != nil || target.Path == "" {
-		return
+		return false
 	}
 	b, offer := new(retainedBatch), foldermsg.Retain{Dir: target.Seen.ID, Path: target.Path}
 	for _, added := range names[:min(len(names), retainedAtOnce)] {
-		if sl := added.slot; sl != nil && sl.entry.Type == kind && sl.claims == 0 && g.mayOffer(n, f, sl.entry.Inode) {
+		if sl := added.slot; sl != nil && wanted(sl.entry) && sl.claims == 0 && g.mayOffer(n, f, sl.entry.Inode) {
 			b.files = append(b.files, sl.entry.Inode)
 			offer.Files = append(offer.Files, foldermsg.Offered{Name: sl.name, Handle: handleFor(sl.entry.Inode), ID: g.files.Look(sl.entry.Inode).seen.ID})
 		}
 	}
 	if b.left = len(b.files); b.left == 0 || !n.Switches.Use(tuning.Retention) {
-		return
+		return false
 	}
 	if f.retention == nil {
-		f.retention = &retention{files: map[node.Name]*retainedBatch{}, leaving: map[node.Name]bool{}}
+		f.retention = &retention{files: map[node.Name]*retainedBatch{}, leaving: map[node.Name]bool{}, most: mostRetained}
 	}
 	r := f.retention
-	for r.batches = append(r.batches, b); len(r.files)+b.left > mostRetained; {
+	for r.batches = append(r.batches, b); len(r.files)+b.left > r.most; {
 		g.drop(n, f, r.filesOf(r.batches[0]))
 	}
 	for _, file := range b.files {
@@ -122,6 +132,7 @@ func (g *gateway) offer(n *node.Node, f *folder, dir node.Name, kind uint32, nam
 	}
 	b.question = g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Hold{Question: number, Retain: offer} })
 	g.send(n, f)
+	return true
 }
 
 // takeRetained is given each Held before that is handed on.
@@ -159,6 +170,9 @@ func (g *gateway) makeRoom(n *node.Node, account foldermsg.Account, spared *reta
 		}
 	}
 	r := fullest.retention
+	if slices.Contains(r.batches, spared) {
+		r.most = max(retainedAtOnce, (len(r.files)-wanted)/4*3)
+	}
 	for left := len(r.files) - max(wanted, len(r.files)/4); len(r.files) > left && len(r.batches) > 0 && r.batches[0] != spared; freed = true {
 		g.drop(n, fullest, r.filesOf(r.batches[0]))
 	}

@@ -43,7 +43,7 @@ func (s *server) sendKept(ctx context.Context) error {
 // mayKeepThrough reports whether answers can wait while the server handles a message.
 func (k *keptAnswers) mayKeepThrough(message any) bool {
 	switch message.(type) {
-	case foldermsg.Change, foldermsg.Hold:
+	case foldermsg.Change, foldermsg.Hold, foldermsg.List:
 		return time.Since(k.since) < answerDelay
 	}
 	return false

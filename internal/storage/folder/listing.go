@@ -153,6 +153,10 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	err = s.noteRestless(ctx)
 	s.inheritUnclosed(dir, listing, m.Unclosed)
 	s.addStories(listings)
+	if err == nil && len(listing.Entries)+len(listing.Gone) <= foldermsg.MostEntries { // a walk has many Lists on their way
+		s.sendLater(listings[0])
+		return nil
+	}
 	return cmp.Or(err, s.sendListings(ctx, listings))
 }
 
