@@ -23,3 +23,4 @@ A read has the host read just that part, of at least 32 KiB (`fs/folder_excerpt.
 **Tests** `TestAHostThatNeverRestsIsSeenInOrder`, `TestReadsShowABusyHostsWritesInOrder`.
 
 **Cost** A `stat` of each held file for each report. A round trip for the first calls after the host has changed an open file. While it never rests, one for every `fstat` (8,000 took 28 s on three busy cores), and for every read that follows one of another such file.
+A job that writes and reads such a file in turn now takes the host's version in each round, and fetches it for the write: an independent tester got 70 rounds in 3 s, against 100,000. It also found that `SEEK_HOLE` still gave an old end, which is mended.

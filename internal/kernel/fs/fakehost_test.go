@@ -147,7 +147,7 @@ func (s *fakeServer) step() {
 	case foldermsg.Ping:
 		s.outbox = append(s.outbox, m)
 	case foldermsg.Hold:
-		answer := foldermsg.Held{Question: m.Question}
+		answer := foldermsg.Held{Question: m.Question, MayLinger: true}
 		for _, handle := range m.Closed {
 			if s.letsGo {
 				delete(s.files, handle)

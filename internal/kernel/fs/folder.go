@@ -116,6 +116,9 @@ type folder struct {
 	holds   map[node.Name]*holder
 	holders []*holder
 	tracing int
+	// closed has the files that linger, the oldest first.
+	closed         []closedFile
+	hasLingerTimer bool
 	// retention is nil while its server has been offered nothing.
 	retention *retention
 	// followed are the files that guests watch, as far as its server has been told.
@@ -330,7 +333,9 @@ func (u unmountFolder) Deliver(n *node.Node, _ node.ID) {
 	g := gatewayPart.Of(n)
 	f := g.folder(u.Folder)
 	delete(g.mounts, u.Mount)
-	f.mounts--
+	if f.mounts--; f.mounts == 0 {
+		f.endLingering(n, nil)
+	}
 	f.unblock(n, u.Mount)
 	delete(f.anchors, u.Mount)
 	f.setTerms(n, u.Mount, foldermsg.Terms{})

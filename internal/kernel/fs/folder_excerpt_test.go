@@ -46,7 +46,13 @@ func TestReadsOfRestlessFilesNeverGoBack(t *testing.T) {
 				c.write(c.anyKernel(), "/a/a", abi.O_APPEND, "j")
 				appended++
 			}
-			inB, text := strings.Count(read(1), "h"), read(0)
+			inB := strings.Count(read(1), "h")
+			if on := c.anyKernel(); random.IntN(2) == 0 {
+				if end := c.must(on, using(files[on][0], &caps.Seek{Whence: abi.SEEK_HOLE})).(int64); end < int64(inB+appended) {
+					t.Fatalf("b has %d bytes, and a ends at %d", inB, end)
+				}
+			}
+			text := read(0)
 			if inB < shown || strings.Count(text, "h") < inB || strings.Count(text, "j") != appended {
 				t.Fatalf("after %d bytes of b, and %d appends by the job, b has %d and a has %q", shown, appended, inB, text)
 			}

@@ -16,7 +16,7 @@ import (
 // server holds a descriptor of each file and directory that stays open. If the host takes the name that the chip knows, that tells
 // where it has gone, and serves for reads and writes if it has gone altogether.
 //
-// An open or a chdir waits for that (folder_open.go), and a close is told at once. Of a retained file, a running program or a mount, a
+// An open or a chdir waits for that (folder_open.go), and the gateway is told of a close at once (folder_linger.go). Of a retained file, a running program or a mount, a
 // kernel tells only when it has had that for a moment, or before output, by which the host could learn of it.
 
 func init() { codec.Register(tellHeld{}, (*heldTimer)(nil), (*tracer)(nil), (*holder)(nil)) }
@@ -122,29 +122,34 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 	if f == nil {
 		return
 	}
-	var changed []node.Name
+	g := gatewayPart.Of(n)
+	var changed, told []node.Name
 	for _, file := range tell.Opened {
 		if f.held[file]++; f.held[file] == 1 {
-			changed = append(changed, file)
-			gatewayPart.Of(n).severIfReleased(f, file)
+			if changed = append(changed, file); !g.reopen(f, file) {
+				told = append(told, file)
+			}
+			g.severIfReleased(f, file)
 		}
 	}
 	for _, file := range tell.Closed {
 		if f.held[file]--; f.held[file] == 0 {
 			delete(f.held, file)
-			changed = append(changed, file)
+			if changed = append(changed, file); !g.linger(n, f, file) {
+				told = append(told, file)
+			}
 		}
 	}
-	f.hold(n, changed)
+	f.hold(n, told)
 	for _, file := range changed {
-		if g := gatewayPart.Of(n); f.held[file] > 0 {
+		if f.held[file] > 0 {
 			g.traceIfLost(n, f, file)
 		} else if g.endSparing(file) {
 			g.tellNameless(n, f, file, g.files.Look(file).links)
 		}
 	}
 	if f.lingers || f.outlived || len(f.servers) > 0 {
-		gatewayPart.Of(n).tidy(n, f)
+		g.tidy(n, f)
 	}
 }
 
@@ -181,6 +186,8 @@ type holder struct {
 	question *question
 	// awaited says that a call waits for it. It may be done and not answered, if the server has gone.
 	awaited, done, answered bool
+	// mayLinger is as in the answer.
+	mayLinger bool
 	// unheld are those of its files that the server could not hold.
 	unheld []foldermsg.Unheld
 }
@@ -233,7 +240,8 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	held, answered := h.question.answer.(foldermsg.Held)
-	h.unheld, h.question, h.answered = held.Unheld, nil, answered
+	h.unheld, h.question, h.answered, h.mayLinger = held.Unheld, nil, answered, held.MayLinger
+	f.endLingering(t.Node, func(c closedFile) bool { return f.holds[c.name] == h && (!h.mayLinger || h.refusal(c.name) != nil) })
 	for _, name := range h.files {
 		if file := g.files.Get(name); file != nil {
 			file.held = g.isHeldApartFrom(nil, name) && (file.held || answered && f.held[name] > 0 && h.refusal(name) == nil)
@@ -248,7 +256,7 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 func (h *holder) message(g *gateway) (m foldermsg.Hold, _ error) {
 	f := h.folder
 	for _, name := range h.files {
-		if file := g.files.Look(name); f.held[name] > 0 && file != nil {
+		if file := g.files.Look(name); (f.held[name] > 0 || f.isLingering(name)) && file != nil {
 			target, err := g.target(f, name)
 			if err != nil {
 				return m, err

@@ -396,6 +396,7 @@ func (g *gateway) putName(n *node.Node, at hostName, e Entry) (nameless bool) {
 // disown is for a file whose last name the host has taken.
 func (g *gateway) disown(n *node.Node, f *folder, name node.Name, moved bool) {
 	g.traceHeld(n, name)
+	g.endLingeringOf(n, name)
 	file := g.files.Get(name)
 	follows := (moved || file.directory == nil && file.links > 1) && (isWatched(n, name) || file.directory != nil && len(g.watchedBeneath(n, name)) > 0)
 	if follows {

@@ -140,6 +140,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		}
 		g.files.Set(moved.Inode, file)
 	}
+	g.closeDoomed(n, f, c.doomed())
 	g.record(n, f, entry)
 	c.countMoving(g, 1)
 	c.number, f.journal.awaiting = entry.message.Number, append(f.journal.awaiting, c)

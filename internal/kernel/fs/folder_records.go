@@ -349,6 +349,7 @@ func (g *gateway) addNumbers(names []Listed) {
 // release lets the inode of a file with no name go, once it is closed.
 func (g *gateway) release(n *node.Node, name node.Name) {
 	g.unretain(n, name)
+	g.endLingeringOf(n, name)
 	file := g.files.Get(name)
 	g.unindex(name, file)
 	if file.released = true; !g.unanswered(file.lastChange) {

@@ -131,7 +131,6 @@ func (g *gateway) offer(n *node.Node, f *folder, dir node.Name, names []position
 		r.files[file] = b
 	}
 	b.question = g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Hold{Question: number, Retain: offer} })
-	g.send(n, f)
 	return true
 }
 
@@ -179,14 +178,17 @@ func (g *gateway) makeRoom(n *node.Node, account foldermsg.Account, spared *reta
 	return freed
 }
 
-// retainedWith returns ErrWait, or else the answer for an open that has waited: a grantRetained, or nil.
-func (g *gateway) retainedWith(t *node.Task, f *folder, file node.Name) (any, error) {
+// retainedWith returns the answer for an open: a grantRetained, or nil. If that waits for the host anyway, it also does for an offer.
+func (g *gateway) retainedWith(t *node.Task, f *folder, file node.Name, waits bool) (any, error) {
 	r := f.retention
 	if r == nil || r.files[file] == nil {
 		return nil, nil
 	}
 	b := r.files[file]
-	if b.question != nil && !b.question.done {
+	if b.question != nil && !b.question.done && waits {
+		if f.sendTimer != nil {
+			g.send(t.Node, f)
+		}
 		return nil, g.changed.Wait(t)
 	} else if b.question != nil {
 		return nil, nil

@@ -106,3 +106,26 @@ func (c *liveChip) tellOfNameless(s *fakeServer, f *fakeFile) {
 func (s *fakeServer) has(f *fakeFile) bool {
 	return slices.Contains(slices.AppendSeq(slices.Collect(maps.Values(s.files)), maps.Values(s.retained)), f)
 }
+
+func TestAFileThatHasJustBeenClosedIsOpenedWithNoWordToTheHost(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		s.letsGo = true
+		c.write(2, "/a/f", abi.O_APPEND, "+")
+		c.sync(Visible)
+		holds := s.holds
+		file := c.must(0, c.path("/a/f").opening(abi.O_WRONLY|abi.O_APPEND)).(caps.Ticket)
+		if s.holds != holds {
+			t.Error("the open has asked the host")
+		}
+		c.host.move("f", "sub/g")
+		c.rest()
+		c.must(0, using(file, &caps.Write{Bytes: []byte("-")}))
+		file.Drop(c.Nodes[0])
+		c.rest()
+		c.wantProblem("")
+		c.wantOnHost("sub/g", "old+-")
+		if c.rest(); s.has(c.host.find("sub/g")) {
+			t.Error("the server still has the file")
+		}
+	})
+}

@@ -332,6 +332,7 @@ func (f *folder) reachable() bool { return len(f.servers) > 0 && !f.journal.stal
 func (g *gateway) loseReach(n *node.Node, f *folder) {
 	f.leftAt = n.Now()
 	f.endTrust(n)
+	f.endLingering(n, nil)
 	f.absence.missed = f.absence.missed || len(f.directories) > 0
 	f.questions = slices.DeleteFunc(f.questions, func(q *question) bool {
 		if !q.sent {

@@ -18,6 +18,12 @@ func (f *regular) SeekHole(t *node.Task, c *caps.Call, offset int64, hole bool) 
 		a, _ := part.Of(t.Node).peekAttributes(t.Node, f.opened.Node)
 		return r.find(a.Size, nil)
 	}
+	if r.File.Volume.Kind == Live && c.State == nil { // that waits for the host, if the chip may have an old size
+		if _, err := f.Size(t, c); err != nil {
+			return 0, err
+		}
+		c.State = true
+	}
 	return node.Do[int64](t, &c.Ask, r.File.Inode.Home, r)
 }
 

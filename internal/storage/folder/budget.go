@@ -86,12 +86,17 @@ func (u use) room() int64 {
 	return min(u.ceiling(), max(u, forServers).ceiling()-descriptorsRetained.Load())
 }
 
-// takeRetained is take for one of those. A process with a low limit, or whose jobs have many files open, does without.
-func takeRetained() bool {
+func mostRetained() int64 {
 	const spare = 128
-	if descriptorsTaken.Load() >= forWatches.ceiling() {
-		return false
-	} else if descriptorsRetained.Add(1) > (forServers-forLocks).ceiling()-spare {
+	return (forServers - forLocks).ceiling() - spare
+}
+
+// mayRetainAny is false in a process with a low limit, or whose jobs have many files open.
+func mayRetainAny() bool { return mostRetained() > 0 && descriptorsTaken.Load() < forWatches.ceiling() }
+
+// takeRetained is take for one of those.
+func takeRetained() bool {
+	if descriptorsRetained.Add(1) > mostRetained() || !mayRetainAny() {
 		giveBackRetained()
 		return false
 	}

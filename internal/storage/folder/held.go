@@ -27,7 +27,7 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		s.handles.release(handle)
 	}
 	s.follow(m)
-	answer := foldermsg.Held{Question: m.Question}
+	answer := foldermsg.Held{Question: m.Question, MayLinger: mayRetainAny()}
 	var looks []look
 	for _, target := range m.Open {
 		f, name, err := s.findOpened(target)
@@ -35,6 +35,8 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 			looks = append(looks, look{d, scope{names: []string{name.name}}})
 		}
 		if err == nil {
+			// On NFS a removed file that is open keeps its directory, and any open file keeps its mount.
+			answer.MayLinger = answer.MayLinger && f.mount == s.top.mount && s.systems.of(f.status).local
 			err = s.handles.hold(target.Handle, f, slices.Contains(m.Mapped, target.Handle))
 			f.close()
 		}

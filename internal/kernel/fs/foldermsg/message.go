@@ -258,6 +258,8 @@ type Offered struct {
 type Held struct {
 	Question uint64
 	Unheld   []Unheld
+	// MayLinger says that the server can afford to hear late when those of Open are closed.
+	MayLinger bool
 	// Retained are those that it has taken of an offer. Full says that it would have taken more, if it had had the descriptors.
 	Retained []Handle
 	Full     bool
