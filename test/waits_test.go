@@ -29,14 +29,20 @@ func (c *cluster) waitsForHost(host int) {
 	expect(c.t, "the output", job.ends(0), "ran\n")
 }
 
-// The restarted host cannot tell its disk from an old copy, so the absent one may have the only copy of a confirmed write.
-func TestAKernelWaitsForALostHostIfAnotherHasRestarted(t *testing.T) {
+// forgetMemos does to a stopped host what a restart of its machine would. Memos belong to the very folder, so its files are moved to another.
+func (c *cluster) forgetMemos(host int) {
+	onHost(c.t, c.hosts[host].State+"/..", "mv state was; mkdir -m 700 state; mv was/* state")
+}
+
+// The restarted machine cannot tell its disk from an old copy, so the absent one may have the only copy of a confirmed write.
+func TestAKernelWaitsForALostHostIfAnothersMachineHasRestarted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, threeKernels)
 	run(t, on(t, c.hosts[0], "exec", "true"))
 	c.kill(2)
 	run(t, on(t, c.hosts[0], "exec", "true"))
 	c.kill(1)
+	c.forgetMemos(1)
 	c.start(1)
 	c.waitsForHost(2)
 }

@@ -68,3 +68,19 @@ A fix of that was tried and taken out: to take an empty disk for the one bad dis
 Five seats bear two bad disks, and the chip is to refuse where it cannot be sure. The two cases are the two histories above, with the absent seat and the emptied one as A, so no rule can go on in one and wait in the other.
 
 **Since then.** What is left is a limit in docs/hosts.md. The reproducers have become the tests in test/waits_test.go.
+
+## A host's processes restart (0.4.0)
+Of the limit above, the part that no proof covers is gone: a host's memos are System V segments (`control/chip/supervisor/segments.go`). The three objections to them:
+
+| objection | answer |
+|---|---|
+| nothing removes them | Each begins with a label that has its folder's path. Any host that starts removes those whose folder has gone, unless they are attached |
+| a machine has 4,096 | A host takes one for each instance and one more. If one cannot be made, that instance gets a file as before, and the name is not used again |
+| a copy of the folder would find the original's | The label has the folder's device, inode and time of birth, and the chip and the host's place |
+
+A segment that is removed and made again would be blank, which says that its instance has never run. So each label counts the segments of its name, and a name is kept only with all of them.
+The protocol is as it was, and `spec/memos` already lets a claimant restart with its memo, with its own disk or an old one.
+
+**Also considered:** to shut the lost seat out of the voters at once, so that the survivor which never restarted has all that is committed. That would cover a restart of the machine too. But then "A is cut off, C dies, A comes back" stops a kernel which runs today, so it only trades one of the two histories above for another.
+
+**Tests.** `TestKernelsRunWithOneHostLostAndOthersRestarted`, and `TestARestartedHostsMemosShowThatItsDisksAreOld` for the first history. A restart of the machine is acted out by moving the files to another folder.

@@ -28,7 +28,7 @@ func Temporary(opts Options) (*Chip, error) {
 	}
 	c.Fleeting, c.OwnerServes = true, !opts.FolderServer
 	// The supervisor comes before the folder, so there is no moment at which nobody would remove it.
-	if c.owner, err = supervisor.NewOwner(c.State, process.TemporaryFlag, process.FirstFlag); err != nil {
+	if c.owner, err = supervisor.NewOwner(&c.Dir, process.TemporaryFlag, process.FirstFlag); err != nil {
 		return nil, err
 	}
 	if err = os.Mkdir(c.State, 0o700); err == nil {

@@ -1,12 +1,9 @@
 package instance
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
-
-	"golang.org/x/sys/unix"
 
 	"rookery/internal/replication/hostnet"
 	coded "rookery/internal/replication/wire"
@@ -38,14 +35,7 @@ func stableFile(c hostnet.Chip, id int) string { return filepath.Join(stableDir(
 // identityOf tells a file from its copies. Those count for nothing: in a backup of a chip that ran, they may be later than the disks.
 // Nor does the file of an earlier chip in the same folder.
 func identityOf(c hostnet.Chip, path string) uint32 {
-	return coded.Checksum(0, []byte(birthOf(path)+c.Name()))
-}
-
-// birthOf is the same for a file after a rename or a reboot, and differs for a copy.
-func birthOf(path string) string {
-	var st unix.Statx_t
-	_ = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &st) // it has no notes then
-	return fmt.Sprint(st.Ino, st.Btime)
+	return coded.Checksum(0, []byte(hostfile.BirthOf(path)+c.Name()))
 }
 
 // stableNotes are those of one instance.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/replication/hostnet"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/wait"
 )
 
@@ -25,7 +26,9 @@ type tenancy struct {
 }
 
 // noteFormat names the instances' folder too, so that a note counts for nothing in a copy, as after a move to another disk.
-func (t *tenancy) noteFormat() string { return fmt.Sprintf("room-%%d-of-%x", birthOf(t.folder())) }
+func (t *tenancy) noteFormat() string {
+	return fmt.Sprintf("room-%%d-of-%x", hostfile.BirthOf(t.folder()))
+}
 
 // begin takes the first figure before any guest runs.
 func (t *tenancy) begin() {

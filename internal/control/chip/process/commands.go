@@ -8,8 +8,8 @@ import (
 // The hidden commands, and their flags. They skip the command line's parser, since a chip starts
 // a thousand of them.
 const (
-	InstanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME]
-	SupervisorCommand = "_supervisor" // STATE --memo NAME [--first] [--tied|--temporary]
+	InstanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME --segment N]
+	SupervisorCommand = "_supervisor" // STATE --memo NAME [--kept] [--first] [--tied|--temporary]
 	FoldersCommand    = "_folders"    // STATE [--locker|--background]
 	RescuerCommand    = "_rescuer"    // STATE
 	TrimCommand       = "_trim"       // STORE
@@ -17,6 +17,8 @@ const (
 	ArrivedFlag       = "--arrived"
 	RelapsesFlag      = "--relapses"
 	MemoFlag          = "--memo"
+	SegmentFlag       = "--segment"
+	KeptFlag          = "--kept"
 	LockerFlag        = "--locker"
 	BackgroundFlag    = "--background"
 	TiedFlag          = "--tied"

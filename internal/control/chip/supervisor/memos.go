@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -12,24 +13,30 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/control/chip/process"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/replication/replica"
 )
 
 // memos is the memory in which a supervisor keeps a replica.Memo for each instance. It has no name in any folder, so it cannot be copied or put back.
-// An instance that gets none runs all the same: a recovery then waits for every seat, as it does after a restart of the host.
+// An instance that gets none runs all the same: a recovery then waits for every seat, as it does after a restart of the machine.
 //
 // Instances with no owner outlive their supervisor. Each holds its own memo open, and the next supervisor takes that over, name and all.
+// Those of a host are kept in segments (segments.go).
 type memos struct {
 	name replica.MemoName // of those that it makes
 	mu   sync.Mutex       // instances are started side by side
 	// all has one for each instance that has been started, so that no two share memory. Each is made once, and has no file
 	// if that failed: a later one would be blank, and say that the instance had never run.
 	all map[int]memo
+	// kept is empty unless the name is that of segments.
+	kept kept
 }
 
 type memo struct {
 	name replica.MemoName
 	file *os.File
+	// segment is the id of one that is no file, plus one.
+	segment int
 }
 
 const (
@@ -53,13 +60,43 @@ func (m *memos) of(id int, l replica.Layout) memo {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if _, tried := m.all[id]; !tried {
-		file, err := newMemoFile(m.name, id, l.MemoSize())
-		if err != nil {
-			log.Printf("instance %d gets no memo: %v", id, err)
-		}
-		m.all[id] = memo{m.name, file}
+		m.all[id] = m.find(id, l.MemoSize())
 	}
 	return m.all[id]
+}
+
+func (m *memos) find(id, size int) memo {
+	if len(m.kept) > 0 {
+		segment, err := m.kept.of(id, size)
+		if err == nil {
+			err = hold(segment)
+		}
+		if err == nil {
+			return memo{name: m.name, segment: segment + 1}
+		}
+		log.Printf("the memo of instance %d will not outlast this process: %v", id, err)
+	}
+	file, err := newMemoFile(m.name, id, size)
+	if err != nil {
+		log.Printf("instance %d gets no memo: %v", id, err)
+	}
+	return memo{name: m.name, file: file}
+}
+
+// flags tell an instance of its memo.
+func (m memo) flags() []string {
+	if m.file == nil && m.segment == 0 {
+		return nil
+	}
+	return []string{process.MemoFlag, fmt.Sprint(m.name), process.SegmentFlag, strconv.Itoa(m.segment)}
+}
+
+// takeKept is for a supervisor whose owner has found or begun the segments of its name.
+func (m *memos) takeKept(d *statedir.Dir) error {
+	if m.kept = findKept(ownSegments(), d); len(m.kept) == 0 || m.kept[0].Name != m.name {
+		return errors.New("the memos have just been removed") // the next supervisor gets another name
+	}
+	return nil
 }
 
 // adopt takes over the memo of an instance, if that lives. It comes before any is started.
@@ -93,7 +130,7 @@ func openMemo(id int, p process.Role, fd string) memo {
 		file.Close()
 		return memo{}
 	}
-	return memo{name, file}
+	return memo{name: name, file: file}
 }
 
 // CopyMemo returns a copy of an instance's memo from the first of some processes that has it, or zero.
@@ -125,15 +162,22 @@ func newMemoFile(name replica.MemoName, id, size int) (*os.File, error) {
 	return os.NewFile(uintptr(fd), "memo"), nil
 }
 
-// MapMemo is for an instance that has been given a name, and so a file, or else zero. The file stays open.
-func MapMemo(name replica.MemoName, l replica.Layout) replica.Memo {
-	if name == 0 {
-		return replica.Memo{}
+// MapMemo is for an instance, which has the flags of its memo among its arguments. A file stays open.
+func MapMemo(id int, args []string, l replica.Layout) (replica.Memo, error) {
+	name, err := process.FlagValue(process.MemoFlag, args)
+	segment, also := process.FlagValue(process.SegmentFlag, args)
+	if err = errors.Join(err, also); err != nil || name == 0 {
+		return replica.Memo{}, err
 	}
-	bytes, err := unix.Mmap(memoFD, 0, l.MemoSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memo := replica.Memo{Name: replica.MemoName(name)}
+	if segment != 0 {
+		memo.Bytes, err = attachMemo(segment-1, id, memo.Name, l.MemoSize())
+	} else {
+		memo.Bytes, err = unix.Mmap(memoFD, 0, l.MemoSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
 	if err != nil {
 		log.Printf("this process has no memo: %v", err)
-		return replica.Memo{}
+		return replica.Memo{}, nil
 	}
-	return replica.Memo{Name: name, Bytes: bytes}
+	return memo, nil
 }

@@ -120,6 +120,11 @@ func Main(state string, flags []string, sentry func(*statedir.Dir)) error {
 	if err := hostnet.CheckMembership(s.chip.Instances()); err != nil {
 		return err
 	}
+	if slices.Contains(flags, process.KeptFlag) {
+		if err := s.memos.takeKept(s.chip.Dir); err != nil {
+			return err
+		}
+	}
 	s.isDisowned = s.chip.SupervisorProcess().WatchClaim()
 	go func() {
 		// Without it they are only slower.
@@ -288,9 +293,8 @@ func (s *supervisor) start(id int) {
 	if w.relapses > 0 {
 		l.Args = append(l.Args, process.RelapsesFlag, strconv.Itoa(w.relapses))
 	}
-	if m := s.memos.of(id, s.chip.Instances().Layout()); m.file != nil {
-		l.Memo, l.Args = m.file, append(l.Args, process.MemoFlag, fmt.Sprint(m.name))
-	}
+	m := s.memos.of(id, s.chip.Instances().Layout())
+	l.Memo, l.Args = m.file, append(l.Args, m.flags()...)
 	if s.tied {
 		l.Sys.Pdeathsig = syscall.SIGKILL
 	}
