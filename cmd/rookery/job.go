@@ -77,7 +77,15 @@ func execCommand() *cobra.Command {
 		cmd.MarkFlagsMutuallyExclusive("in", own)
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := state.open()
+		var c *chip.Chip
+		var door chip.Door
+		var err error
+		if *in != "" { // it may be what the job that it enters needs in order to end
+			c, err = state.open()
+		} else if c, door, err = state.openForJob(cmd.Context(), &jobFlags.job.Timeout); err == nil {
+			defer door.Close()
+			jobFlags.job.Started = func() { door.Close() }
+		}
 		if err != nil {
 			return err
 		}

@@ -69,6 +69,9 @@ func IsSecond(version string) bool { return strings.HasPrefix(version, Second+"+
 // IsThird reports whether it comes from release Third.
 func IsThird(version string) bool { return strings.HasPrefix(version, Third+"+") }
 
+// Drains reports whether it comes from a release that has `rookery drain`.
+func Drains(version string) bool { return !IsFirst(version) && !IsSecond(version) && !IsThird(version) }
+
 // Describe words a chip's or a host's version for the user.
 func Describe(version string) string {
 	if IsFirst(version) {

@@ -278,7 +278,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 			return nil, err
 		}
 	}
-	if c.owner, err = supervisor.NewOwner(c.State, process.TiedFlag, flags...); err != nil {
+	if c.owner, err = supervisor.NewOwner(&c.Dir, process.TiedFlag, flags...); err != nil {
 		return nil, err
 	}
 	o.controller.Store(st)
@@ -331,6 +331,9 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller.Controller, fo
 	go c.keepAfarNoted(ctx)
 	go func() {
 		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.HostName(c.Here), len(c.Local()), len(c.All())))
+		if wait.Until(ctx, c.processes().Running) == nil {
+			_ = hostfile.Remove(c.Path(RestartMark)) // a disk that cannot do that stops the host's instances too
+		}
 		err := c.Ready(ctx)
 		if errors.Is(err, errStuck) {
 			s.Say(err.Error())

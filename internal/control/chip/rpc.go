@@ -93,6 +93,8 @@ const (
 	stamps      verb = "stamps"
 	keepStamps  verb = "keep stamps"
 	dropStamps  verb = "drop stamps"
+	enter       verb = "enter" // it and the next last until the caller hangs up: see drain.go
+	drain       verb = "drain"
 	// These are for the controller, so even this host's own must go to its RPC server.
 	decide      verb = "decide"
 	feel        verb = "feel"

@@ -64,6 +64,17 @@ func (c rpcClient) askWith(ctx context.Context, host int, e rpc, write func(net.
 
 // call sends an RPC to another host, and has the answer read.
 func (c rpcClient) call(ctx context.Context, host int, e rpc, read func(net.Conn) error) error {
+	conn, err := c.open(ctx, host, e)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	return c.noteCall(host, read(conn))
+}
+
+// open returns the connection on which it has sent an RPC.
+func (c rpcClient) open(ctx context.Context, host int, e rpc) (net.Conn, error) {
 	chip := c.Instances()
 	e.Identity = chip.Identity
 	var history members.History
@@ -71,13 +82,18 @@ func (c rpcClient) call(ctx context.Context, host int, e rpc, read func(net.Conn
 		history = chip.Membership().History()
 	}
 	conn, err := hostnet.CallRPCServer(ctx, chip, host, history)
-	if err == nil {
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		if err = json.NewEncoder(conn).Encode(e); err == nil {
-			err = read(conn)
-		}
+	if err != nil {
+		return nil, c.noteCall(host, err)
 	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := json.NewEncoder(conn).Encode(e); err != nil {
+		conn.Close()
+		return nil, c.noteCall(host, err)
+	}
+	return conn, nil
+}
+
+func (c rpcClient) noteCall(host int, err error) error {
 	silent.Store(host, err != nil)
 	if err != nil {
 		return unreachableError{fmt.Errorf("host %s: %w", c.HostName(host), err)}

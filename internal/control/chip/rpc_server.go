@@ -113,6 +113,10 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *hostnet.Pas
 		err = errors.New("it has not joined the chip yet")
 	case e.Identity != c.Instances().Identity:
 		err = errors.New("it belongs to another chip")
+	case e.Verb == enter || e.Verb == drain:
+		if err = c.serveLock(ctx, conn, e.Verb, s); err == nil {
+			return
+		}
 	case e.Verb == census:
 		c.takePartAsHost(ctx, conn)
 		return

@@ -112,6 +112,8 @@ type Job struct {
 	// Prepared, if set, is called when the job's folders are being served, which may take long, and may
 	// still set the streams and the signals; and the terminal, if the job can have one.
 	Prepared func(job *Job, terminal bool)
+	// Started, if set, is called once the chip lists the job.
+	Started func()
 	// Waiting, if set, is called when something begins that may take long, and its result when that ends.
 	Waiting func(what string) (done func())
 	// Say, if set, is given a line that cannot wait for the job's end.

@@ -409,6 +409,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.refuse(m)
 		return errOver
 	case message.Attached:
+		if !s.greeted && s.job.Started != nil {
+			s.job.Started()
+		}
 		if !s.greeted && s.debugger != nil {
 			s.startDebugger(ctx)
 		}

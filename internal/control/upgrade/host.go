@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/config"
 	"rookery/internal/release"
@@ -26,8 +25,10 @@ type host struct {
 	old, copy *oldChip
 	// oldLocks keep the old release from starting its chip.
 	oldLocks []*os.File
-	// stopRunning stops this host's share of the copy or of the staged chip. It is nil if neither runs.
+	// stopRunning stops the share that this process has started: of the old chip, its copy or the staged chip. It is nil if none runs.
 	stopRunning func() error
+	// wasIdle says that some host has seen the old chip without a job that runs.
+	wasIdle bool
 }
 
 // An action is a step that every host takes.
@@ -37,6 +38,8 @@ const (
 	copyOld   action = "copying the old chip"
 	startCopy action = "starting the copy"
 	dropCopy  action = "removing the copy"
+	resumeOld action = "starting the old chip again"
+	stopOld   action = "stopping the old chip again"
 	startNew  action = "making the new chip"
 	stopNew   action = "saving the new chip"
 	fence     action = "preparing to switch"
@@ -60,10 +63,14 @@ func (h *host) perform(ctx context.Context, o order) error {
 	case dropCopy:
 		_ = h.stop() // nothing more is wanted of it
 		err = os.RemoveAll(h.work(copyName))
+	case resumeOld:
+		err = h.resumeOld(ctx)
+	case stopOld:
+		err = h.stopResumed()
 	case startNew:
 		err = h.startNew(ctx, *o.New)
 	case stopNew:
-		err = errors.Join(h.stop(), h.restoreKey(), h.checkNamesAreFree())
+		err = errors.Join(h.stop(), h.handOverShare(), h.checkNamesAreFree())
 	case fence:
 		err = h.fence()
 	case finish:
@@ -101,7 +108,6 @@ func (h *host) place() int {
 }
 
 // stopOld lets the old chip's jobs finish where their clients can reach them, stops it, and keeps it stopped.
-// A job that slips in at the last moment is found when the copy is exported.
 func (h *host) stopOld(ctx context.Context) error {
 	if h.place() < 0 {
 		return errors.New("this host is no member of the chip now: upgrade the members, and give this one an empty folder")
@@ -124,10 +130,10 @@ func (h *host) stopOld(ctx context.Context) error {
 			return err
 		}
 	}
+	draining, end := context.WithCancel(ctx)
+	defer end()
 	if h.old.isRunning() && !h.EndJobs {
-		h.Step("waiting for jobs")
-		// A chip that does not answer may do so once it is started again, and another host may have stopped it already.
-		_, _ = (&backup.Exporter{Source: h.old, Say: h.Say}).AwaitJobs(ctx)
+		h.awaitIdle(draining)
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -206,6 +212,7 @@ func (h *host) release() {
 	for _, lock := range h.oldLocks {
 		lock.Close()
 	}
+	h.oldLocks = nil
 }
 
 // guarded has a chip on this host alone stopped by h.stop, or at this process's death.
@@ -235,15 +242,20 @@ func (h *host) startCopy(ctx context.Context) error {
 		return h.copy.run(ctx, nil, "up")
 	}
 	c.Key = deriveKey(h.old.chip.Key, "copy")
-	args, err := h.copy.hostArguments(h.work(), h.members(), h.place())
+	return h.serveOld(ctx, h.copy)
+}
+
+// serveOld runs this host's share of a chip of the old release, and returns when that is ready.
+func (h *host) serveOld(ctx context.Context, o *oldChip) error {
+	args, err := o.hostArguments(h.work(), h.members(), h.place())
 	if err != nil {
 		return err
 	}
-	ctx = h.serve(ctx, func(ctx context.Context) error { return h.copy.run(ctx, nil, "host", args...) })
-	if err := poll(ctx, h.copy.isRunning); err != nil {
+	ctx = h.serve(ctx, func(ctx context.Context) error { return o.run(ctx, nil, "host", args...) })
+	if err := poll(ctx, o.isRunning); err != nil {
 		return err
 	}
-	return h.copy.run(ctx, nil, "up") // which only waits
+	return o.run(ctx, nil, "up") // which only waits
 }
 
 // serve runs a host's share until h.stop. The context that it returns ends when the share does.
@@ -304,8 +316,8 @@ func (h *host) startAlone(ctx context.Context, opts chip.Options) error {
 	return err
 }
 
-// restoreKey gives the stopped, staged chip the old one's key.
-func (h *host) restoreKey() error {
+// handOverShare gives the stopped, staged chip the old one's key, and has jobs wait until `rookery host` runs it.
+func (h *host) handOverShare() error {
 	if !h.manyHosts() {
 		return nil
 	}
@@ -319,5 +331,6 @@ func (h *host) restoreKey() error {
 		return err
 	}
 	text = hostfile.WithSum(text)
-	return errors.Join(hostfile.Write(h.work(stagedName, "chip.copy.json"), text), hostfile.Write(h.work(stagedName, descriptionName), text))
+	return errors.Join(hostfile.Write(h.work(stagedName, "chip.copy.json"), text), hostfile.Write(h.work(stagedName, descriptionName), text),
+		hostfile.Write(h.work(stagedName, chip.RestartMark), nil))
 }

@@ -37,6 +37,10 @@ type (
 			Pipe                struct{ Device, Inode uint64 }
 			Typed               bool
 		}
+		Rest secondAttachRest
+	}
+	// secondAttachRest and secondPlaces are the same in release.Third. A struct adds nothing to the encoding of its fields.
+	secondAttachRest struct {
 		Job, Resumes, Nonce, Latest uint64
 		Output                      [4]int64
 		Sums                        [4]uint32
@@ -44,25 +48,29 @@ type (
 		InputGone                   int64
 		InOrder, Serves, Peek       bool
 	}
+	secondPlaces struct {
+		Name, Owner  string
+		In           uint64
+		Copies       bool
+		Image        image.Hash
+		Umask        *uint32
+		Cwd          string
+		Folder       image.Hash
+		Dir, JobPath string
+		ClaimsPath   bool
+		Root         image.Hash
+		Var          string
+	}
 	// secondAttached and secondStart are only the beginnings of those.
 	secondAttached struct{ Start *secondStart }
 	secondStart    struct {
-		Args, Env         []string
-		User, Name, Owner string
-		In                uint64
-		Copies            bool
-		Image             image.Hash
-		Umask             *uint32
-		Cwd               string
-		Folder            image.Hash
-		Dir, JobPath      string
-		ClaimsPath        bool
-		Root              image.Hash
-		Var               string
-		Mounts            []secondMount
-		WritableRoot      bool
-		SaveImage         string
-		IsEmulated        bool // the first byte of a pointer
+		Args, Env    []string
+		User         string
+		At           secondPlaces
+		Mounts       []secondMount
+		WritableRoot bool
+		SaveImage    string
+		IsEmulated   bool // the first byte of a pointer
 	}
 	secondMount struct {
 		Guest    string
@@ -113,10 +121,11 @@ func (o *oldChip) openSecond(ctx context.Context, kernel uint64, name string, m 
 }
 
 func (o *oldChip) peekAt(id message.JobID) any {
+	rest := secondAttachRest{Job: uint64(id), InOrder: true, Peek: true}
 	if release.IsThird(o.chip.Build) {
-		return thirdAttach{Job: uint64(id), InOrder: true, Peek: true}
+		return thirdAttach{Rest: rest}
 	}
-	return secondAttach{Job: uint64(id), InOrder: true, Peek: true}
+	return secondAttach{Rest: rest}
 }
 
 // withRoom has every kernel take new jobs for as long as use takes. One refuses them while it has too many finished jobs with
@@ -180,7 +189,7 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 		return errNoStart
 	}
 	start := attached.Start
-	if start.In != 0 || start.IsEmulated {
+	if start.At.In != 0 || start.IsEmulated {
 		return nil
 	}
 	view, tops, bases := start.describe(o.chip.Image)
@@ -214,7 +223,7 @@ func (a *amender) readView(id message.JobID, succeeded bool) error {
 			}
 			maps.Copy(points, trees[i].Mounts)
 		}
-		view.MoveMounts(start.findMounts(points, a.tops), start.Var)
+		view.MoveMounts(start.findMounts(points, a.tops), start.At.Var)
 		own, err = backup.BeginView(a.to, view, a.used)
 		for i := 0; i < len(trees) && err == nil; i++ {
 			var base *image.Tree
@@ -299,8 +308,8 @@ func (s *secondStart) findMounts(points, tops map[string]chipfiles.FileID) map[s
 
 // describe also lists where the job has file systems of its own, and the trees that those began as.
 func (s *secondStart) describe(chips image.Hash) (view message.View, tops []string, bases []image.Hash) {
-	view = message.View{Image: cmp.Or(s.Image, chips), User: s.User}
-	if s.JobPath != "" {
+	view = message.View{Image: cmp.Or(s.At.Image, chips), User: s.User}
+	if s.At.JobPath != "" {
 		view.Folders = append(view.Folders, "/job")
 	}
 	for _, m := range s.Mounts {
@@ -316,9 +325,9 @@ func (s *secondStart) describe(chips image.Hash) (view message.View, tops []stri
 		}
 	}
 	if s.WritableRoot {
-		add("/", s.Root)
+		add("/", s.At.Root)
 	}
-	add("/job", s.Folder)
+	add("/job", s.At.Folder)
 	for _, m := range s.Mounts {
 		add(m.Guest, m.Folder)
 	}

@@ -24,9 +24,9 @@ import (
 type hello struct {
 	Name, Version string
 	// Founders and Members are those of its old chip.
-	Founders []string
-	Members  []string
-	EndJobs  bool
+	Founders         []string
+	Members          []string
+	EndJobs, WasIdle bool
 	// InDoubt, if it is set, has the founders of the staged chip that its folder is fenced for. It then only wants a verdict.
 	InDoubt []string
 }
@@ -38,7 +38,7 @@ type team struct {
 }
 
 func (h *host) hello() hello {
-	own := hello{Version: release.Version(), Founders: h.old.chip.Founders, EndJobs: h.EndJobs}
+	own := hello{Version: release.Version(), Founders: h.old.chip.Founders, EndJobs: h.EndJobs, WasIdle: h.wasIdle}
 	for _, m := range h.members() {
 		own.Members = append(own.Members, m.Name)
 	}
@@ -100,7 +100,7 @@ func (t *team) admit(c call, own hello) {
 		answer.Failure = "another process is upgrading host " + c.Name
 	default:
 		t.followers = append(t.followers, c.peer)
-		t.leader.EndJobs = t.leader.EndJobs || c.EndJobs
+		t.leader.EndJobs, t.leader.wasIdle = t.leader.EndJobs || c.EndJobs, t.leader.wasIdle || c.WasIdle
 		return
 	}
 	c.peer.sendLast(answer)

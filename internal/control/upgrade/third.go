@@ -33,31 +33,16 @@ type (
 			Pipe                struct{ Device, Inode uint64 }
 			Typed               bool
 		}
-		Job, Resumes, Nonce, Latest uint64
-		Output                      [4]int64
-		Sums                        [4]uint32
-		Exited                      *struct{}
-		InputGone                   int64
-		InOrder, Serves, Peek       bool
+		Rest secondAttachRest
 	}
 	// thirdAttached and thirdStart are only the beginnings of those.
 	thirdAttached struct{ Start *thirdStart }
 	thirdStart    struct {
-		Args, Env    []string
-		User         string
-		DefaultHome  bool
-		Name, Owner  string
-		In           uint64
-		Copies       bool
-		Image        image.Hash
-		Umask        *uint32
-		Cwd          string
-		Folder       image.Hash
-		Dir, JobPath string
-		ClaimsPath   bool
-		Root         image.Hash
-		Var          string
-		Mounts       []thirdMount
+		Args, Env   []string
+		User        string
+		DefaultHome bool
+		At          secondPlaces
+		Mounts      []thirdMount
 	}
 	thirdMount struct {
 		Guest    string

@@ -3,7 +3,7 @@
 // No log or checkpoint crosses a release. The old chip is stopped, and its own binary runs a copy of it, which is exported. A new chip
 // is made from that archive in a staging folder, and checked. Only then does it take the old one's place (folder.go).
 //
-// Invariant: until the commit, nothing is done to the old chip but to stop it.
+// Invariant: until the commit, nothing is done to the old chip but to drain it, and to stop and start it.
 //
 // A chip on many hosts is upgraded by one process on each. The first member leads, and the others take its orders (team.go).
 package upgrade
@@ -49,6 +49,11 @@ func Run(ctx context.Context, opts Options) error {
 		return err
 	}
 	defer f.unlock()
+	drain, err := chip.DrainHere(f.dir)
+	if err != nil {
+		return err
+	}
+	defer drain.Close()
 	h := &host{Options: opts, folder: f}
 	if f.phase() == inDoubt {
 		if err := h.resolveDoubt(ctx, c); err != nil {
@@ -107,7 +112,7 @@ func (h *host) lead(ctx context.Context, abort context.CancelCauseFunc) (err err
 		}
 		t.dismiss(err)
 	}()
-	if err := t.orderAll(ctx, order{Do: copyOld}, order{Do: startCopy}); err != nil {
+	if err := t.startCopyOfIdle(ctx); err != nil {
 		return err
 	}
 	h.Step("exporting the old chip")

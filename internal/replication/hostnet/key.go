@@ -64,4 +64,4 @@ func chipCertificate(key []byte) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: private}, err
 }
 
-var errWrongKey = errors.New("the two ends have different keys; copy the chip's key from one of its hosts")
+var errWrongKey = errors.New("the two ends have different keys; unless the chip is being upgraded, copy its key from one of its hosts")

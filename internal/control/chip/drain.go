@@ -1,0 +1,192 @@
+package chip
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/control/controller"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
+)
+
+// While a chip drains, new jobs wait in their clients, which outlast the chip itself. Whoever drains it holds a lock on one byte
+// of each host's state folder, and whoever is starting a job holds one on another. Each takes its own and then looks for the other's.
+// Both end with their processes, so nothing is left to undo. Every later release must keep to this, since their upgrades take part.
+//
+// Invariant: once a drain has seen nobody at the door, each job that was let in has started or never will.
+
+// The bytes that are locked.
+const (
+	drainByte = iota
+	doorByte
+)
+
+// A stateLock is shared by all who take it.
+type stateLock struct{ *os.File }
+
+func lockState(state string, at int64) (stateLock, error) {
+	dir, err := os.Open(state)
+	if err != nil {
+		return stateLock{}, err
+	}
+	if err := unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: at, Len: 1}); err != nil {
+		return stateLock{}, errors.Join(&os.PathError{Op: "lock", Path: state, Err: err}, dir.Close())
+	}
+	return stateLock{dir}, nil
+}
+
+func (l stateLock) seesOtherAt(at int64) bool {
+	probe := unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: 1}
+	return unix.FcntlFlock(l.Fd(), unix.F_OFD_GETLK, &probe) == nil && probe.Type != unix.F_UNLCK
+}
+
+// ErrDraining says that a new job must wait.
+var ErrDraining = errors.New("the chip is being drained")
+
+// RestartMark is in the state folder of a host that an upgrade has stopped, until `rookery host` runs there again. New jobs wait for that too.
+const RestartMark = "processes/to-be-restarted"
+
+// A Door is held open for a job until that has started. Close may be called again.
+type Door = io.Closer
+
+// Enter returns a Door into the chip of a state folder, or ErrDraining. It needs no chip there, since that may be being replaced.
+func Enter(state string) (Door, error) {
+	door, err := lockState(state, doorByte)
+	if err != nil {
+		return io.NopCloser(nil), nil // nobody can drain such a folder either, and the caller finds what is wrong with it
+	}
+	if door.seesOtherAt(drainByte) || hostfile.Exists(state+"/"+RestartMark) {
+		door.Close()
+		return nil, ErrDraining
+	}
+	return door, nil
+}
+
+// EnterFromOutside is Enter at any host.
+func (c *Chip) EnterFromOutside(ctx context.Context) (Door, error) {
+	var door Door
+	err := c.peers().onAnyHost(func(host int) error {
+		conn, err := c.peers().hold(ctx, host, enter)
+		if door = conn; errors.Is(err, ErrDraining) {
+			door = nil
+			return nil
+		}
+		return err
+	})
+	if err == nil && door == nil {
+		return nil, ErrDraining
+	}
+	return door, err
+}
+
+// A Drain has new jobs wait on one host, until it is closed.
+type Drain struct{ stateLock }
+
+// DrainHere begins one, in a state folder of this machine.
+func DrainHere(state string) (Drain, error) {
+	lock, err := lockState(state, drainByte)
+	return Drain{lock}, err
+}
+
+// AwaitStarts returns when the jobs that were let in before have started.
+func (d Drain) AwaitStarts(ctx context.Context) error {
+	return wait.Until(ctx, func() bool { return !d.seesOtherAt(doorByte) })
+}
+
+// Drain has new jobs wait on every host until ctx is done. It returns when those that were let in before have started,
+// on all hosts that answer. It goes on calling the others.
+func (c *Chip) Drain(ctx context.Context) error {
+	if !c.IsOutside() {
+		own, err := DrainHere(c.State)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { own.Close() })
+		if err := own.AwaitStarts(ctx); err != nil {
+			return err
+		}
+	}
+	var untried sync.WaitGroup
+	for host := range c.Instances().Hosts {
+		if host == c.Here || !c.Membership().Concerns(host) {
+			continue
+		}
+		untried.Add(1)
+		go c.keepDrained(ctx, host, sync.OnceFunc(untried.Done))
+	}
+	untried.Wait()
+	return context.Cause(ctx)
+}
+
+func (c *Chip) keepDrained(ctx context.Context, host int, tried func()) {
+	for again := true; again; again = wait.Sleep(ctx, controller.HeartbeatEvery) {
+		conn, err := c.peers().hold(ctx, host, drain)
+		tried()
+		if err == nil {
+			stop := context.AfterFunc(ctx, func() { conn.Close() })
+			_, _ = io.Copy(io.Discard, conn) // until either end has gone
+			stop()
+			conn.Close()
+		}
+	}
+}
+
+// hold has a host take the lock of enter or drain, and keep it for as long as the connection lasts.
+func (c rpcClient) hold(ctx context.Context, host int, v verb) (net.Conn, error) {
+	conn, err := c.open(ctx, host, rpc{Verb: v})
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var o outcome
+	switch err = json.NewDecoder(impatient{conn}).Decode(&o); {
+	case o.Error == ErrDraining.Error():
+		err = ErrDraining
+	case o.Error != "":
+		err = errors.New(o.Error)
+	case err == nil:
+		return conn, conn.SetReadDeadline(time.Time{})
+	}
+	conn.Close()
+	return nil, err
+}
+
+// serveLock is the other end of hold. It returns nil once the caller has hung up.
+func (c *Chip) serveLock(ctx context.Context, conn net.Conn, v verb, st *controller.Controller) error {
+	ctx, hungUp := context.WithCancel(ctx)
+	defer hungUp()
+	go func() {
+		_, _ = io.Copy(io.Discard, conn)
+		hungUp()
+	}()
+	if v == enter {
+		door, err := Enter(c.State)
+		if err != nil {
+			return err
+		}
+		defer door.Close()
+	} else {
+		own, err := DrainHere(c.State)
+		if err != nil {
+			return err
+		}
+		defer own.Close()
+		stop := showLife(conn, st)
+		_ = own.AwaitStarts(ctx) // it fails only if nobody listens any more
+		stop()
+	}
+	_ = json.NewEncoder(conn).Encode(outcome{}) // the caller notices
+	<-ctx.Done()
+	return nil
+}
+
+// IsRunning reports whether this host has its processes.
+func (c *Chip) IsRunning() bool { return c.processes().Running() }
