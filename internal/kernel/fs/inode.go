@@ -17,6 +17,8 @@ type Attributes struct {
 	Mode, Links, UID, GID uint32
 	Size                  int64
 	Atime, Mtime, Ctime   int64
+	// Moved is when a name of it was last changed or removed, by Now, or 0 (trails.go).
+	Moved int64
 	// Far is kept only in live folders.
 	Far abi.FarTimes
 	// Holes is at most the number of pages that take no room, less those that do beyond the end (holes.go).
@@ -35,7 +37,7 @@ type Attributes struct {
 	WasProgram, Written bool
 	// Streamed, in a grant, says that it is read by stretches (stretch.go).
 	Streamed bool
-	// Restless, in a grant, says that it serves only reads (folder_restless.go).
+	// Restless, in a grant, says that it serves no call by itself (folder_restless.go).
 	Restless bool
 	// Extended says that it has extended attributes (xattr.go).
 	Extended bool

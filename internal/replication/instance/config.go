@@ -9,6 +9,7 @@ import (
 
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/replica"
+	"rookery/internal/tuning"
 )
 
 // Config describes one instance.
@@ -32,6 +33,8 @@ type Config struct {
 	// Gauge, if it is set, counts this process against that. Overflow is then where the frames of its machines go that do not fit.
 	Gauge    *Gauge    `json:"-"`
 	Overflow *Overflow `json:"-"`
+	// Switches is replica.Config's.
+	Switches *tuning.Board `json:"-"`
 	// CoreMemory is the memory of the chip's largest core, or 0 if it is not known.
 	CoreMemory int64 `json:"core_memory,omitempty"`
 	// StartRescuer starts a process that gives conn to ServeRescues. It is for a Mode with flushes.
