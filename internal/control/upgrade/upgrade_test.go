@@ -144,7 +144,11 @@ func TestRunningJobs(t *testing.T) {
 			impatient.ends(125, "the old chip stands: it is up")
 
 			patient := now.start("upgrade", flags...).says("waiting for jobs")
-			old.guest("write", "/tmp/go", "")
+			if binary == otherVersion(t) { // whose new jobs wait
+				old.do("exec", "--in", waiter, guest(t), "write", "/tmp/go", "")
+			} else {
+				old.guest("write", "/tmp/go", "")
+			}
 			patient.ends(0)
 			now.do("attach", waiter)
 			same(t, "its file", now.do("exec", "cat", "/root/awaited"), "done")
