@@ -107,7 +107,9 @@ type lingerTimer struct{ folder *folder }
 func (r *lingerTimer) Serve(t *node.Task) (any, error) {
 	n, f := t.Node, r.folder
 	if len(f.closed) > 0 && n.Now() >= f.closed[0].since+lingerSpan {
+		oldest := f.closed[0].name
 		f.endLingering(n, func(c closedFile) bool { return n.Now() >= c.since+lingerSpan/2 })
+		f.holds[oldest].hurry(n) // they have waited for company already
 	}
 	if f.hasLingerTimer = len(f.closed) > 0; !f.hasLingerTimer {
 		return nil, nil
