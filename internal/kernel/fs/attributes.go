@@ -242,7 +242,8 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	if r.Stretch && !in.Mapped && !in.isRestless() && len(data) > 0 {
 		g.StretchEnd, in.streamed = r.Offset+int64(len(data)), min(in.streamed+uint32(len(data)), timesStreamed*mostCopied)
 	}
-	if g.Data = data; r.Want == wantTimes && in.live != nil && t.From != n.ID {
+	// An open's neighbours may have been fetched with it, since they were granted.
+	if g.Data = data; (r.Want == wantTimes || r.Want == wantContent && r.Size == 0) && in.live != nil && t.From != n.ID {
 		g.Neighbours = s.neighboursOf(t, r.File)
 	}
 	return g, nil
