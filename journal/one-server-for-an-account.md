@@ -17,3 +17,7 @@ Within it each folder still has its own goroutine, link, journal and ledger.
 **What step 4 must answer.** With one ordered journal, a folder on a disk that hangs, or one whose change can be kept nowhere, stops every job of the user. So does a folder that has been moved while no server ran, until `attach` says where it is.
 One job's `fsync` waits for another's. And ten builds in ten folders would share one goroutine, which makes each change and fetch in turn. Today none of these crosses folders that do not overlap.
 One journal for each set of *overlapping* folders would delete the same code and keep that. It has to join two journals when a job is given a folder above another's.
+
+**Looked at again for 0.4.0, and left.** Folders have 23,900 lines, against 18,900 in 0.3.0. That counts all but tests in `storage/folder`, `kernel/fs/folder*` and `control/*/folder*`.
+None of the steps is a plain deletion. The first takes "one tree" from jobs of two containers, which [was rejected before](which-folder-a-job-gets.md). The second needs the banner in any case, the third takes away the way to collect a job whose folder has moved to another disk, and the fourth needs a migration.
+The files that they name have under 700 lines together, so they would not bring that figure near 17,000. Events that only invalidate were not built either, since [excerpts](bugs/ai7-open-files-show-appends-out-of-order.md) ended the one known stale view.

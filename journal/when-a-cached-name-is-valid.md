@@ -22,6 +22,7 @@ In each, the chip took the server's silence to mean that nothing had changed, wh
 | **Wait in every open** | Chosen. One rule, which `spec/opens` checks with six wrong variants. The wait goes beside the fetch of the bytes, and a file that is open already costs no trip to the host |
 
 The price is a round trip for each open of a cached file, as of each header of a build. By the gateway's messages, a line that a script appends went from one to three.
+Most of those opens now [send nothing](opens-that-send-nothing.md).
 
 ## What it does not cover
 - A working directory, a running program and a mount are still told of late. A directory that has moved by then is searched for.
