@@ -52,7 +52,7 @@ func TestAScriptCostsTheGatewayFewMessagesForEachLineAndEachRemoval(t *testing.T
 			fromGateway = 0
 			c.write(2, "/a/log", abi.O_APPEND, "line")
 		}
-		want("the open, the flush and the close of a line", 3)
+		want("the open and the flush of a line", 2)
 		log := c.path("/a/log")
 		c.must(2, func(t *node.Task, _ *node.Ask) (any, error) { return nil, log.Remove(t, false) })
 		want("the removal and the release of the inode", 2)
