@@ -49,6 +49,6 @@ A thirteenth has two jobs and the host append to one file, by stdout, stderr and
 | what | outcome |
 |---|---|
 | The host moves an output's file into the folder while the job runs. Reads by name then missed the last line in 10 rounds of 30 | Mended. A stream that had no name in the folders got no alias. Now each that is a file has one, so `>/tmp/log` costs a lookup what `>log` does |
-| Another job reads the name | [Open](bugs/st1-another-job-misses-output.md) |
+| Another job reads the name | [Mended](bugs/st1-another-job-misses-output.md) |
 
 Handing the description to the folder's server was judged again, and [again not built](asking-the-host.md#the-folders-road). The client's road would stay for pipes, terminals and files outside the folders, so it would only add code.
