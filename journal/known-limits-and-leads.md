@@ -23,14 +23,14 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 | K15 | A running job can go on reading old bytes after the host writes through a hard link that the server never saw (the rest of a P37 find | Fixed, as s15 |
 | K16 | A guest reads rot in a mapped store file, translation or overflowed page that leaves no trace between two checks | Falls short of P42 and P56, though Linux gives the same bytes through `mmap` or swap in each case that is left (rot-beneath-mappings.md). Not tried |
 | K17 | With no fault, a removed open file of a live folder keeps an mtime that the job set, where Linux moves it on | Fixed, as n314 |
-| K18 | A job can see the host's changes out of order | Fixed, as s14 and ai7, but for reads of open files (au1, in test/open) and loads from mappings |
+| K18 | A job can see the host's changes out of order | Fixed, as s14 and ai7, but for loads from mappings |
 | K19 | A lock on a redirected stream that was taken with no client, or under an earlier one, succeeds and excludes nobody on the host | Fixed. `TestALockOfAStreamNeedsAClient` |
 | K20 | A job's folder locks end with a serving client or the host while it believes it holds them | Fixed in part: the 125 covers the job's other folders. The lock still ends with a client that serves |
 | K21 | While no server answers, a job is told that it won `O_EXCL`, `mkdir` or `unlink` though the host won too | Fixed: [jobs wait](no-server-no-progress.md) |
 | K22 | `make` misses a source with an old time, or saved during its compile, and the race lasts 50 ms to 1 s longer | No bug: Linux does the same |
 | K23 | A mapping is not shared with the host, so one SQLite database in WAL mode is unsafe | Not reproduced: in four runs a job and the host wrote one WAL database, and it was whole. The mapping is still not shared |
 | K24 | On FUSE and NFS a host's store through a mapping is missed until it is dated | Not tried |
-| K25 | Another reader of a piped stdin can get the same bytes as the job (125) | Fixed in part: `TestEachRecordOfStdinGoesToOneReader`, `TestAReadOfStdinWaitsForAStoppedClient`. Beyond the allowance, and for splice and sendfile, still 125, now for files too. Tried and failed: with no allowance two tests ran out of time, and waiting only beside another holder of stdin caused bh3. In test/open. Waiting in every read was [timed again](asking-the-host.md): stdio's reads are 6 times slower, and `while read` 14 times |
+| K25 | Another reader of a piped stdin can get the same bytes as the job (125) | Fixed: `TestNoByteOfStdinGoesToTwoReaders`. A reader that /proc does not show, or a wrapper that alone is signalled, still gives 125 ([the design](another-reader-of-stdin.md)) |
 | K26 | `attach` without its note in `$TMPDIR` can resume at the wrong place in piped input that repeats | Fixed, also after a second kill (bh5). `TestAttachDoesNotGuessItsPlaceInAPipe` |
 | K27 | With no client, `fstat` of a stdin file gives an old size | Fixed in part: changed bytes (`TestAJobReadsWhatItsStdinHoldsNow`), `SEEK_END` (`TestASeekToTheEndOfStdinWaitsForAClient`). A waiting `fstat` was built and undone: Python calls it as it starts. In test/open |
 | K28 | `sysinfo` and `/proc` totals count a kernel that is silent for 3 s with old figures or not at all | Fixed: they wait. See journal/bugs/k26 |
@@ -80,7 +80,7 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 | K72 | A job ends, and drops its children's later output, once they have worked for a minute, slept 10 s or waited 1 s | No bug: it says so, and the status is 125 unless the processes only wait for outside callers. Without a bound a server would hold its job for ever |
 | K73 | A client that is out of touch for two minutes can be refused, loses its connections, misses events, and with `--rm` loses its job | No bug: each case is a refusal, a reset or a 125, and nothing runs twice. Exactness needs unbounded memory (n297) |
 | K74 | A client that has seen more than a restored chip holds loses its job | No bug: a restore gives up that history, and the client ends with 125 |
-| K75 | The host can start a program that a job has open for writing, and the job then ends with 125 | Not tried. In test/open |
+| K75 | The host can start a program that a job has open for writing, and the job then ends with 125 | Fixed: `TestTheHostCannotRunWhatAJobHasOpenForWriting`. The host can still win a race with the `open` |
 | K76 | `readlink` of `/proc/PID/fd/N` fails with ENOMEM after many renames of links, or 4,096 removed directories | Reproduced beside Linux; no fix was tried. It is an error, not a wrong name. Now in test/open |
 | K77 | A take-over on an overloaded host can make `sched_setaffinity` fail with EAGAIN | Fixed: it waits, and takes signals. See journal/bugs/di2 |
 | K78 | Half of the hosts with wrong clocks move the date, and after it is set back the clock stands or runs slow | No bug: P25 is for one host of three, and P22 holds |

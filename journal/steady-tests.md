@@ -60,10 +60,12 @@ Each was `.ci/run` in a fresh clone, as root on 32 cores. Other work shared the 
 |---|---|---|
 | 7c44d4ca | 24 minutes | 17,519 passed, 2 failed. Two tests of salvage relied on the fetch of a whole folder, which had been deleted. Their jobs now read the file, and the checks are the same. Hunted: 0 of 6 and 0 of 12 runs failed. A first repair waited with `logs -f` for a job that never ends, and failed 6 of 6 |
 | bbb133d4 | 25 minutes | 17,542 passed, 0 failed, 138 skipped |
+| 77dde77d | 25 minutes; and 24 on another machine | 17,546 passed, 0 failed, 139 skipped; and passed |
 
 No whole run has been made on two cores without root.
 
+`TestAHeapIsNotTakenForSwollenFiles` got ENOSPC in 6 of 35 runs with stalls. [Three causes](bugs/dj1-overwrite-is-refused-after-a-pause.md) are mended, and it has since passed 72 of 72.
+
 ## What is left
-- **`TestAHeapIsNotTakenForSwollenFiles`** got ENOSPC for an overwrite, in 6 of 35 runs with stalls and in none of 11 that dawdled. Two causes are mended, and it has since failed in 3 of 84. A third cause was traced once, and [is open](bugs/dj1-overwrite-is-refused-after-a-pause.md).
 - **`TestAHeldUpClientSaysWhyAndCanBeLeft`** had used 8 s of CPU in 191 s with stalls, when its hunt was stopped. Both clients still ran. It waits for the words "are paused", and a stall changes the state that Linux shows for a stopped process, so the hunt may be to blame. That was not checked.
 - **The stand-in** of run 2.
