@@ -31,7 +31,7 @@ A heap profile near 270 MiB found 12 MB alive in an instance (kept output, encod
 | stdin, stdout, files, `logs` and reads ahead keep to that; huge pages take a quarter of a share at most | 243 | 275 |
 | (not kept) `GOGC=25` while the host is full, or always | | 244; 247 |
 | while the host is full, a large process gets a limit of Go's just above what is alive. Only a limit makes Go give back free pages at once | 218, 229 | 215, 257 |
-| kept output leaves 3 MiB to streams, and a job's least is what it has under way | 181 | 191 |
+| kept output leaves 3 MiB to streams (now 2, which `TestKeptOutputFitsInAKernelsShare` needs), and a job's least is what it has under way | 181 | 191 |
 
 The last also halved the time, from 45 to 23 s, since each checkpoint had written that output again. Seven readers of a file of 60 MiB held 204 before the last step.
 

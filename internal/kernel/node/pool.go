@@ -61,7 +61,7 @@ func (c *Core) MostBuffered() uint64 {
 // MostOutput bounds what a kernel keeps of its jobs' output. It follows the share too, since all the kernels may keep that much at once.
 // The first part of that is left to what its streams have under way.
 func (c *Core) MostOutput() uint64 {
-	const underWay = 3 << 20
+	const underWay = 2 << 20
 	if c.Rationed() {
 		return min(c.Memory/8, max(c.Share/4, underWay)-underWay)
 	}
