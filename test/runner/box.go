@@ -181,7 +181,7 @@ func endChildren() {
 
 type process struct {
 	pid, parent int
-	name        string
+	name, state string
 }
 
 func processes() (all []process) {
@@ -192,9 +192,9 @@ func processes() (all []process) {
 		if opening < 0 || closing < opening {
 			continue
 		}
-		p, state := process{name: string(stat[opening+1 : closing])}, ""
+		p := process{name: string(stat[opening+1 : closing])}
 		p.pid, _ = strconv.Atoi(filepath.Base(filepath.Dir(file)))
-		_, _ = fmt.Sscan(string(stat[closing+1:]), &state, &p.parent)
+		_, _ = fmt.Sscan(string(stat[closing+1:]), &p.state, &p.parent)
 		all = append(all, p)
 	}
 	return all

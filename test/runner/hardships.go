@@ -54,7 +54,8 @@ func (b box) impose(test int) {
 func stallForever(test int) {
 	for {
 		time.Sleep(rand.N(longestStall))
-		victims := slices.DeleteFunc(processes(), func(p process) bool { return p.pid == os.Getpid() || p.pid == test })
+		// To hold one that is stopped would only change the state that Linux shows, by which the chip knows that it is paused.
+		victims := slices.DeleteFunc(processes(), func(p process) bool { return p.pid == os.Getpid() || p.pid == test || p.state == "T" })
 		if len(victims) == 0 {
 			continue
 		}
