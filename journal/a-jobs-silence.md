@@ -28,3 +28,13 @@ Milliseconds for the whole `exec --dir`, in single runs in turn, on three kernel
 | making and removing 300 files, and printing each name | 2,590 | 2,174 |
 | 1,000 prints and writes in turn | 216 | 3,366 |
 | 20 MB through `tee` | 1,018 | 10,421 |
+
+## Beside a printer that never rests
+An independent tester found that such a printer left no silence to grant, so each write of any other process waited for the client. With a slow reader it waited for the whole backlog.
+Now a write that has waited in vain holds the prints back for a second wait, and for 10 ms from its grant. And a reader that keeps its pipe full for a second counts as stuck even if it takes some bytes.
+To wait only for what a process can know of lost again: every read of a file could be a sign. Single runs:
+
+| | with no order | at first | with turns |
+|---|--:|--:|--:|
+| 8 MB by 4 KiB beside `while :; do echo x; done`, s | 1.0 | 24 | 0.9 |
+| 200 small writes beside a reader of 80 KB/s, s | 0.6 | one write in 20 | 1.5 |

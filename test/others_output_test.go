@@ -39,3 +39,13 @@ func TestAnotherJobsUseOfAnOutputFollowsWhatWasPrinted(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobReachesTheEndOfAnothersOutput(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	printer := writing(t, dir+"/log", os.O_TRUNC, on(t, chip, "exec", "--dir", dir, "sh", "-c", "until [ -e /tmp/stop ]; do echo line; done"))
+	waitUntil(t, "some output", func() bool { return must(os.Stat(dir+"/log"))(t).Size() > 100<<10 })
+	expect(t, "the lines", run(t, on(t, chip, "exec", "--dir", dir, "uniq", "log")), "line\n")
+	run(t, on(t, chip, "exec", "mkdir", "/tmp/stop"))
+	printer.ends(0)
+}

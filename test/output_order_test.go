@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -76,4 +77,22 @@ func TestTwoJobsAndTheHostAppendToOneFileByBothRoads(t *testing.T) {
 		likeTheHost(t, chip, inFolder+`lines() { job "exec 3>>log; for i in \$(seq 20); do echo $1 out \$i; echo $1 err \$i >&2; echo $1 name \$i >&3; done" >>log 2>>log; }
 			lines a & a=$!; lines b & b=$!; for i in $(seq 60); do echo c host $i >>log; sleep 0.01; done; wait $a; wait $b; sort -s -k1,1 log; ls`)
 	}
+}
+
+// The reader takes a page now and then, so it is never stuck and would need hours to catch up 200 times.
+func TestWritesGoOnBesideAPrinterWhoseReaderIsSlow(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	cmd := on(t, chip, "exec", "--dir", dir, "sh", "-c",
+		"exec 3>data; yes & until [ -e /tmp/go ]; do sleep 0.05; done; for i in $(seq 200); do echo $i; done >&3; kill $!")
+	out := must(cmd.StdoutPipe())(t)
+	must(0, cmd.Start())(t)
+	page := make([]byte, 4096)
+	must(io.ReadFull(out, page))(t)
+	run(t, on(t, chip, "exec", "mkdir", "/tmp/go"))
+	for ; onHost(t, dir, "tail -n 1 data") != "200\n"; time.Sleep(100 * time.Millisecond) {
+		must(io.ReadFull(out, page))(t)
+	}
+	must(io.Copy(io.Discard, out))(t)
+	must(0, cmd.Wait())(t)
 }

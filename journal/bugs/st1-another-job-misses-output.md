@@ -15,7 +15,10 @@ Its home has the output written and the folder checked before each read, `stat` 
 | Have prints wait from another job's first use of the file | One `ls -l` would slow a build's log for good |
 | **List the outputs at the file** | Only those who use that file pay |
 
-**Test.** `TestAnotherJobsUseOfAnOutputFollowsWhatWasPrinted`.
+At first each read waited for all that had been printed, so `grep` never reached the end of a log that kept growing, as an independent tester found.
+Now it waits only for prints that have returned, and for 200 ms after it a print returns only once the folder has it. That `grep` takes 0.35 s.
+
+**Tests.** `TestAnotherJobsUseOfAnOutputFollowsWhatWasPrinted` and `TestAJobReachesTheEndOfAnothersOutput`.
 
 **Cost.** Two messages for each output that is in a folder. A message to the printer's anchor for each use of that file, which waits for a stopped client.
 

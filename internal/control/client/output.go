@@ -48,9 +48,8 @@ type output struct {
 	// kept says that the chip keeps the output for another client if this one cannot write it.
 	kept bool
 
-	// writes counts the steps that are done. A stream stays stuck until it has caught up: see awaitOffset.
-	writes atomic.Int64
-	stuck  [message.Streams]atomic.Bool
+	// A stream stays stuck until it has caught up: see awaitOffset.
+	stuck [message.Streams]atomic.Bool
 
 	ended atomic.Pointer[message.End] // what the kernel has been told, if anything
 	done  chan struct{}
@@ -252,27 +251,27 @@ func (out *output) advance(written [message.Streams]int64) {
 	out.written, out.advanced = written, make(chan struct{})
 }
 
-// stuckAfter is how long a reader may take nothing before it counts as waiting for the job, as for one of its locks.
+// stuckAfter is how long a reader may keep its pipe full and stay behind. It may be waiting for the job, as for one of its locks,
+// and on Linux it would hold up only those who print.
 const stuckAfter = time.Second
 
 // awaitOffset returns once so much of a stream has been written to w, or never will be, or its reader is stuck.
 func (out *output) awaitOffset(stream message.Stream, end int64, w io.Writer) {
-	for {
+	const nextLook = 10 * time.Millisecond
+	for began := time.Now(); ; {
 		out.mu.Lock()
-		written, advanced, writes := out.written[stream], out.advanced, out.writes.Load()
+		written, advanced := out.written[stream], out.advanced
 		out.mu.Unlock()
 		if written >= end {
 			out.stuck[stream].Store(false)
 			return
-		} else if out.stuck[stream].Load() && isFull(w) {
+		} else if (out.stuck[stream].Load() || time.Since(began) >= stuckAfter) && isFull(w) {
+			out.stuck[stream].Store(true)
 			return
 		}
 		select {
 		case <-advanced:
-		case <-time.After(stuckAfter):
-			if out.writes.Load() == writes && isFull(w) {
-				out.stuck[stream].Store(true)
-			}
+		case <-time.After(nextLook):
 		case <-out.done:
 			return
 		}
@@ -306,7 +305,6 @@ func (out *output) writeBatch(w io.Writer, batch []byte, steps []outputStep) (er
 			err = applyEdit(w, step.edit, batch[step.start:step.end])
 		}
 		done = step.end
-		out.writes.Add(1)
 	}
 	if err == nil {
 		err = writeAll(w, batch[done:])

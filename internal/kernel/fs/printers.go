@@ -10,7 +10,7 @@ import (
 
 // Other jobs do not know a job's aliases. So a file of a live folder lists the outputs that print to it, and counts as restless meanwhile.
 //
-// Invariant: its home reads it, tells its size or changes its bytes only once the folder has all that was printed before the request came.
+// Invariant: its home reads it, tells its size or changes its bytes only once the folder has all the prints that had returned when the request came.
 
 func init() { codec.Register(notePrinter{}) }
 
@@ -69,7 +69,7 @@ func awaitPrinters(t *node.Task, file node.Name, wait **printersWait) error {
 		}
 		*wait = &printersWait{printers: slices.Clone(in.live.printers)}
 	}
-	return useAliases(t, &(*wait).round, (*wait).printers, AliasUse{})
+	return useAliases(t, &(*wait).round, (*wait).printers, AliasUse{ByHome: true})
 }
 
 // movesBytes reports whether an edit must follow what has been printed.

@@ -15,11 +15,15 @@ import (
 // Invariant: when a print takes effect, no kernel has the job's silence, and each file that the job's mappings could store to is write-protected.
 
 func init() {
-	codec.Register((*awaitSilence)(nil), silenceGrant{}, (*endSilence)(nil), (*silenceTimer)(nil), silenceLapsed{}, (*silenceRecall)(nil), (*protectFile)(nil))
+	codec.Register((*awaitSilence)(nil), silenceGrant{}, (*endSilence)(nil), (*silenceTimer)(nil), silenceLapsed{}, (*silenceRecall)(nil), (*hushTimer)(nil), (*protectFile)(nil))
 }
 
 // silenceTerm is how long a grant lasts. So a print waits for no kernel that the job has long left.
 const silenceTerm = flushPeriod
+
+// Beside a thread that prints without rest there would be no grant, and each write would wait for the client. So those two take turns: prints
+// wait for up to longestHush while the client catches up, and for writersTurn from the grant. That only delays prints, as the model may.
+const longestHush, writersTurn = 100 * node.Millisecond, 10 * node.Millisecond
 
 // silences has the grants that a kernel holds, and those that it has given as an anchor, by job.
 type silences struct {
@@ -44,6 +48,8 @@ type givenSilence struct {
 	serials   map[node.ID]uint64
 	recalling bool
 	recalled  node.Queue
+	// Prints wait until hushedUntil.
+	hushedUntil int64
 }
 
 // awaitOutput returns nil, ErrWait or ERESTARTNOINTR. It comes before a change of the file.
@@ -100,6 +106,8 @@ type awaitSilence struct {
 
 	output node.Ask
 	late   bool
+	// hushed says that the job has printed during a first wait, and that this is the second.
+	hushed bool
 }
 
 func (r *awaitSilence) Serve(t *node.Task) (any, error) {
@@ -108,7 +116,7 @@ func (r *awaitSilence) Serve(t *node.Task) (any, error) {
 	given := all[r.Job]
 	recalling := given != nil && given.recalling
 	switch {
-	case err != nil, !r.Stores && (ahead || recalling):
+	case err != nil, !r.Stores && (ahead && r.hushed || recalling):
 		return nil, err
 	case recalling:
 		r.late = true
@@ -117,8 +125,38 @@ func (r *awaitSilence) Serve(t *node.Task) (any, error) {
 		given = &givenSilence{serials: map[node.ID]uint64{}}
 		all[r.Job] = given
 	}
+	if ahead && !r.Stores {
+		r.hushed, r.output, given.hushedUntil = true, node.Ask{}, n.Now()+longestHush
+		n.Spawn(&hushTimer{job: r.Job})
+		return r.Serve(t)
+	} else if r.hushed {
+		given.hushedUntil = min(given.hushedUntil, n.Now()+writersTurn)
+		n.Spawn(&hushTimer{job: r.Job})
+	}
 	given.serials[t.From] = n.NewName().Serial
 	return silenceGrant{r.Job, given.serials[t.From], !ahead && !r.late}, nil
+}
+
+// A hushTimer lets the prints go on.
+type hushTimer struct{ job node.Name }
+
+func (r *hushTimer) Serve(t *node.Task) (any, error) {
+	all := silencesPart.Of(t.Node).given
+	if given := all[r.job]; given != nil {
+		if t.Node.Now() < given.hushedUntil {
+			return nil, t.WakeAt(given.hushedUntil)
+		}
+		given.recalled.WakeAll()
+		given.endIfUnused(all, r.job, t.Node.Now())
+	}
+	return nil, nil
+}
+
+func (g *givenSilence) endIfUnused(all map[node.Name]*givenSilence, job node.Name, now int64) {
+	if len(g.serials) == 0 && !g.recalling && now >= g.hushedUntil {
+		delete(all, job)
+		g.recalled.WakeAll()
+	}
 }
 
 type silenceGrant struct {
@@ -216,19 +254,18 @@ type silenceLapsed struct {
 func (l silenceLapsed) Deliver(n *node.Node, from node.ID) {
 	all := silencesPart.Of(n).given
 	if given := all[l.Job]; given != nil && !given.recalling && given.serials[from] == l.Serial {
-		if delete(given.serials, from); len(given.serials) == 0 {
-			delete(all, l.Job)
-		}
+		delete(given.serials, from)
+		given.endIfUnused(all, l.Job, n.Now())
 	}
 }
 
-// BreakSilence returns nil if a job may print in this step, and otherwise ErrWait. It is for the job's anchor, and waits for no guest or client.
+// BreakSilence returns nil if a job may print in this step, and otherwise ErrWait. It is for the job's anchor, and waits for no guest, nor long for a client.
 func BreakSilence(t *node.Task, job node.Name) error {
 	given := silencesPart.Of(t.Node).given[job]
 	if given == nil {
 		return nil
 	}
-	if !given.recalling {
+	if !given.recalling && t.Node.Now() >= given.hushedUntil {
 		given.recalling = true
 		t.Node.Spawn(&silenceRecall{job: job})
 	}

@@ -141,6 +141,9 @@ func (s *streams) identify(stream message.Stream, start *message.Start) (message
 	return message.FileName{}, false
 }
 
+// sharedTerm is how long an output counts as open by name after its file's home has asked.
+const sharedTerm = 200 * node.Millisecond
+
 // usingAlias is the Request of an fs.AliasUse.
 type usingAlias struct {
 	Name streamName
@@ -167,6 +170,11 @@ func (u *usingAlias) Serve(t *node.Task) (any, error) {
 		return nil, nil
 	case u.Use.Syncs:
 		return nil, out.Sync(t, &u.call)
+	case u.Use.ByHome:
+		// A reader that waited for each print under way would never reach the end.
+		if out.sharedUntil = t.Node.Now() + sharedTerm; !u.wait.begun && out.inFolder >= out.returned {
+			return nil, nil
+		}
 	}
 	err := u.wait.forFolder(t, out)
 	if u.Use.Opens && err != node.ErrWait {

@@ -41,6 +41,8 @@ type outputFile struct {
 	alias alias
 	// inFolder is how much of the stream the job's folders are known to have taken in.
 	inFolder int64
+	// returned is how much of it is of calls that have returned. Until sharedUntil, a call returns only once the folders have its part.
+	returned, sharedUntil int64
 
 	hostLocks *hostLocks
 }

@@ -63,21 +63,29 @@ func (f *outputFile) keepUnsynced() bool {
 // concluding is the state of a call whose change is in the transcript, and must get further before the call returns.
 type concluding struct {
 	count int
+	end   int64 // of the stream, with the change
 	sync  caps.Call
 	order orderWait
 }
 
 // conclude follows a change, for the sake of O_DSYNC and of those who have the file open by name. The call cannot begin again,
 // so it fails if a signal ends its wait for the disk.
-func (f *outputFile) conclude(t *node.Task, c *caps.Call, count int) (int, error) {
+func (f *outputFile) conclude(t *node.Task, c *caps.Call, count int) (_ int, err error) {
 	syncs := c.Flags&abi.O_DSYNC != 0 && c.Series.Rest == 0
 	call, begun := c.State.(*concluding)
-	if !begun && !syncs && f.alias.opens == 0 {
+	end, shared := f.out.transcript.logs[f.out.which].end, f.alias.opens > 0 || t.Node.Now() < f.sharedUntil
+	if !begun && !syncs && !shared {
+		f.returned = end
 		return count, nil
 	} else if !begun {
-		call = &concluding{count: count}
+		call = &concluding{count: count, end: end}
 		c.State = call
 	}
+	defer func() {
+		if err != node.ErrWait {
+			f.returned = max(f.returned, call.end)
+		}
+	}()
 	if syncs {
 		if err := f.Sync(t, &call.sync); err == abi.ERESTARTNOINTR {
 			return 0, abi.EIO
@@ -85,7 +93,7 @@ func (f *outputFile) conclude(t *node.Task, c *caps.Call, count int) (int, error
 			return 0, err
 		}
 	}
-	if f.alias.opens > 0 && call.order.forFolder(t, f) == node.ErrWait {
+	if (shared || call.order.begun) && call.order.forFolder(t, f) == node.ErrWait {
 		return 0, node.ErrWait
 	}
 	return call.count, nil
