@@ -29,6 +29,7 @@ func TestAnotherJobsUseOfAnOutputFollowsWhatWasPrinted(t *testing.T) {
 				c.before+"; echo set; read x; mkdir /tmp/go; "+await("printed")+"echo using; "+c.use+"; mkdir /tmp/used"))
 			user.await("set\n")
 			printer.stop()
+			time.Sleep(time.Second) // or the print itself would wait, just after a use
 			user.enter("\n")
 			user.await("using\n")
 			time.Sleep(time.Second) // for a use that does not wait
