@@ -131,6 +131,7 @@ type jobFlags struct {
 	gdb     int
 	insight insightFlags
 	network networkFlags
+	chaos   chaosFlags
 	state   *stateFlag // of exec
 }
 
@@ -160,12 +161,13 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.Lookup("gdb").DefValue = "0" // so that the help shows no default
 	f.insight.add(cmd)
 	f.network.add(cmd)
+	f.chaos.add(cmd)
 	must(cmd.MarkFlagDirname("dir"))
 	cmd.Args = func(_ *cobra.Command, args []string) error {
 		if len(args) == 0 {
 			return errors.New("there is no program to run")
 		}
-		return checkOutputsDiffer(cmd)
+		return errors.Join(f.chaos.readVariables(cmd), checkOutputsDiffer(cmd))
 	}
 	return f
 }
@@ -246,6 +248,9 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	if err := f.insight.begin(c, &job, &files); err != nil {
 		return err
 	}
+	if err := f.chaos.apply(&job); err != nil {
+		return err
+	}
 	if f.gdb >= 0 {
 		listener, err := listenForGDB("gdb", f.gdb)
 		if err != nil {
@@ -259,7 +264,7 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	} else if job.Network != nil {
 		defer job.Network.Close()
 	}
-	restore := lendStreams(&job, !f.insight.showsCalls())
+	restore := lendStreams(&job, !f.insight.showsCalls() && job.Chaos == nil) // a seed gives the same run at a terminal as in a harness
 	result, err := client.Run(ctx, c, job)
 	restore()
 	for _, note := range result.Notes {

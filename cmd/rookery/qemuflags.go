@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"rookery/internal/control/chip/config"
+	"rookery/internal/kernel/chaos"
 	"rookery/internal/riscv"
 )
 
@@ -26,6 +27,7 @@ type qemuFlags struct {
 	gdb              int
 	cpu              riscv.Extensions
 	strace           bool
+	chaos            chaosFlags
 	// answer, if it is set, is to be printed, and nothing run.
 	answer string
 }
@@ -52,6 +54,8 @@ func qemuFlagTable() []qemuFlag {
 			q.logFile = strings.Replace(v, "%d", strconv.Itoa(os.Getpid()), 1)
 			return nil
 		}},
+		{"chaos", "SEED", chaos.SeedVariable, strings.ReplaceAll(seedHelp, "`", ""), func(q *qemuFlags, v string) error { return q.chaos.setSeed(v) }},
+		{"memory-model", "MODEL", chaos.ModelVariable, strings.ReplaceAll(modelHelp, "`", ""), func(q *qemuFlags, v string) error { return q.chaos.setModel(v) }},
 		{"version", "", "QEMU_VERSION", "print the version", func(q *qemuFlags, _ string) error { q.answer = "rookery-riscv64 version " + version(); return nil }},
 
 		{"B", "ADDRESS", "QEMU_GUEST_BASE", "", tunesQemu},
@@ -63,7 +67,7 @@ func qemuFlagTable() []qemuFlag {
 		{"one-insn-per-tb", "", "QEMU_ONE_INSN_PER_TB", "", tunesQemu},
 		{"singlestep", "", "QEMU_SINGLESTEP", "", tunesQemu},
 
-		{"seed", "N", "QEMU_RAND_SEED", "", lacking("a chip's random numbers cannot be chosen")},
+		{"seed", "N", "QEMU_RAND_SEED", "", lacking("-chaos chooses a job's random numbers, and the order of its threads")},
 		{"trace", "EVENTS", "QEMU_TRACE", "", lacking("use `rookery run --trace`")},
 		{"plugin", "FILE", "QEMU_PLUGIN", "", lacking("`rookery run --profile` counts instructions")},
 		{"perfmap", "", "QEMU_PERFMAP", "", lacking("use `rookery run --profile`")},
@@ -90,7 +94,7 @@ It runs on the chip in $ROOKERY_STATE. Without that, each command starts a small
 	var ignored []string
 	for _, f := range qemuFlagTable() {
 		if f.help != "" {
-			fmt.Fprintf(&text, "  -%-16s %-18s %s\n", f.name+" "+f.value, f.variable, f.help)
+			fmt.Fprintf(&text, "  -%-18s %-20s %s\n", f.name+" "+f.value, f.variable, f.help)
 		} else if f.set(nil, "") == nil {
 			ignored = append(ignored, "-"+f.name)
 		}
@@ -99,7 +103,12 @@ It runs on the chip in $ROOKERY_STATE. Without that, each command starts a small
 }
 
 func parseQemuFlags(args, env []string) (*qemuFlags, error) {
-	q := &qemuFlags{env: slices.Clone(env), gdb: -1}
+	// The program does not see these two, or a run would differ by how its seed was given. An empty one is none.
+	isOwn := func(pair string) bool {
+		return isPairOf(chaos.SeedVariable)(pair) || isPairOf(chaos.ModelVariable)(pair)
+	}
+	q := &qemuFlags{env: slices.DeleteFunc(slices.Clone(env), isOwn), gdb: -1}
+	env = slices.DeleteFunc(slices.Clone(env), func(pair string) bool { return isOwn(pair) && strings.Index(pair, "=") == len(pair)-1 })
 	flags := flag.NewFlagSet(emulatorName, flag.ContinueOnError)
 	flags.SetOutput(io.Discard)
 	for _, f := range qemuFlagTable() {

@@ -60,7 +60,7 @@ func emulate(args []string) error {
 		_, err := fmt.Println(q.answer)
 		return err
 	}
-	f := jobFlags{gdb: q.gdb}
+	f := jobFlags{gdb: q.gdb, chaos: q.chaos}
 	f.job.Sweep, f.job.Env = true, q.env
 	if f.job.Emulated, err = q.emulated(); err != nil {
 		return err

@@ -84,9 +84,14 @@ func (s *space) fetch(pc uint64) (word uint32, _ *[PageSize]byte, _ Trap) {
 
 func (s *space) executeLoad(r *Registers, in Inst) Trap {
 	value, trap := s.load(r.X[in.Rs1]+uint64(in.Imm), in.Op.Size(), Read)
-	if trap.Cause != noTrap {
-		return trap
+	if trap.Cause == noTrap {
+		r.setLoaded(in, value)
 	}
+	return trap
+}
+
+// setLoaded gives a load its bytes, which have zeros above them.
+func (r *Registers) setLoaded(in Inst, value uint64) {
 	switch in.Op {
 	case LB:
 		r.X[in.Rd] = uint64(int8(value))
@@ -103,15 +108,18 @@ func (s *space) executeLoad(r *Registers, in Inst) Trap {
 	default:
 		r.X[in.Rd] = value
 	}
-	return Trap{}
+}
+
+func (in Inst) atomicSize() int {
+	if in.Wide() {
+		return 8
+	}
+	return 4
 }
 
 // executeAtomic needs no host atomics: a kernel runs one thread at a time, on memory of its own.
 func (s *space) executeAtomic(r *Registers, in Inst) Trap {
-	addr, operand, size := r.X[in.Rs1], r.X[in.Rs2], 4
-	if in.Wide() {
-		size = 8
-	}
+	addr, operand, size := r.X[in.Rs1], r.X[in.Rs2], in.atomicSize()
 	if addr&uint64(size-1) != 0 {
 		return Trap{Cause: Misaligned, Access: Write, Addr: addr}
 	}

@@ -17,13 +17,21 @@ func (c *Core) RunWithVectors(v *View, r *Registers, vectors *vector.Registers, 
 		c.attach(v)
 	}
 	s := v.space
-	s.state.Vector.Load(vectors)
-	s.state.Vector.Quirks = c.extensions.Quirks()
-	s.state.describeVectors()
+	s.loadVectors(vectors)
 	executed, trap = c.Run(v, r, budget)
+	s.unloadVectors(vectors)
+	return executed, trap
+}
+
+func (s *space) loadVectors(vectors *vector.Registers) {
+	s.state.Vector.Load(vectors)
+	s.state.Vector.Quirks = s.core.extensions.Quirks()
+	s.state.describeVectors()
+}
+
+func (s *space) unloadVectors(vectors *vector.Registers) {
 	s.state.Vector.Unload(vectors)
 	s.state.Shapes, s.stall.resume = Shapes{}, 0 // the code at a stall may count on the type
-	return executed, trap
 }
 
 // Shapes tell generated code, in one comparison, whether it fits the vector registers. Each says more than the one before.

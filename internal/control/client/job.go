@@ -17,6 +17,7 @@ import (
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/gateway"
+	"rookery/internal/kernel/chaos"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
@@ -105,6 +106,8 @@ type Job struct {
 	Profile bool
 	// Lockstep has the threads of an observed job get on at one pace.
 	Lockstep bool
+	// Chaos, unless it is nil, has the job run as a seed chooses.
+	Chaos *chaos.Options
 	// Crashed, if set, is told of each process that dies of a fault, or of another signal that would dump core.
 	Crashed func(debug.Crash)
 	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
@@ -248,7 +251,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
 	s.start.Profile, s.start.Lockstep, s.start.Sweep = job.Profile, job.Lockstep, job.Sweep
-	s.start.Priority, s.start.Name = job.Priority, job.Name
+	s.start.Priority, s.start.Name, s.start.Chaos = job.Priority, job.Name, job.Chaos
 	if job.Network != nil {
 		s.start.Network = &job.Network.Rules
 	}

@@ -181,6 +181,7 @@ func (s *session) anchors() []int {
 	switch {
 	case s.fresh:
 		return s.chip.Fastest()[:1] // the first to start
+	case s.job.Chaos != nil: // it stays where it starts
 	case !s.job.Detach && !s.isGatewayCrowded() && (s.job.Dir != "" || slices.ContainsFunc(s.job.Mounts, func(m Mount) bool { return !m.ReadOnly })):
 		return []int{s.chip.FolderGateway()}
 	}

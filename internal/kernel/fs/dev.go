@@ -221,7 +221,7 @@ func (d *device) Read(t *node.Task, _ *caps.Call, size int) ([]byte, error) {
 	} else if err := t.AwaitRandom(); err != nil {
 		return nil, err
 	} else {
-		t.Node.FillRandom(s.buffer)
+		t.FillRandom(s.buffer)
 	}
 	return s.buffer[:size:size], nil
 }

@@ -162,6 +162,7 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 		if t.Interrupted() {
 			return nil, abi.ERESTARTSYS
 		}
+		t.Awaits(node.AwaitsEvent)
 		return nil, t.WakeAt(w.until)
 	}
 	err := r.lockOnHost(t, w)

@@ -203,6 +203,7 @@ func (r *setLock) watch(t *node.Task, lt *lockTable, i int) error {
 	r.wait.block(blocker)
 	err := r.wait.step(t)
 	if err == node.ErrWait {
+		t.Awaits(node.AwaitsEvent)
 		_ = lt.waiters.Wait(t)
 	}
 	return err

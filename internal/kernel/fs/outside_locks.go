@@ -98,6 +98,7 @@ func (o *outsideLocking) lockOutside(t *node.Task, d *caps.Description) (abi.Flo
 		if t.Interrupted() {
 			return abi.Flock{}, abi.ERESTARTSYS
 		}
+		t.Awaits(node.AwaitsEvent)
 		return abi.Flock{}, t.WakeAt(o.until)
 	}
 	obstacle, err := d.File().(LockedOutside).LockOutside(t, &o.call, OutsideLock{

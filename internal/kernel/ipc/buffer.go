@@ -84,7 +84,9 @@ func (b *Buffer) Clear(n *node.Node) { b.Take(n, b.Len()) }
 // Activity is where calls and polls wait for a file to change. They are woken in the order in which
 // they came, and those that find nothing queue up again in that order, so no waiter starves.
 type Activity struct {
-	Onsets               caps.OnsetLog
+	Onsets caps.OnsetLog
+	// Outside, unless it is zero, says who changes the file, where no guest does.
+	Outside              node.Awaited
 	waiters              node.Queue
 	arrivals, departures uint64
 	held                 int  // see Hold
@@ -160,6 +162,7 @@ func (a *Activity) Wait(t *node.Task, nonblocking bool) error {
 	if nonblocking {
 		return abi.EAGAIN
 	}
+	t.Awaits(a.Outside)
 	return a.waiters.WaitInterruptibly(t)
 }
 
@@ -169,6 +172,9 @@ func (a *Activity) Awaited() bool { return a.waiters.Waiting() }
 // Report does the rest of caps.Poller's work, given the events.
 func (a *Activity) Report(t *node.Task, events uint32) caps.Readiness {
 	_ = a.waiters.Wait(t)
+	if a.Outside == node.AwaitsInput { // a poll of an output mostly looks only for its end
+		t.Awaits(a.Outside)
+	}
 	return caps.Readiness{Events: events, Arrivals: a.arrivals, Departures: a.departures, Onsets: a.Onsets.Tell()}
 }
 

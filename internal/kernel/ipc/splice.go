@@ -127,6 +127,7 @@ func (awaitRevoke) Apply(t *node.Task, _ *caps.Description) (any, error) {
 	if t.Interrupted() {
 		return nil, abi.EINTR
 	}
+	t.Awaits(node.AwaitsEvent)
 	return nil, node.ErrWait
 }
 
@@ -156,5 +157,6 @@ func (a awaitRoom) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case t.Interrupted():
 		return nil, abi.ERESTARTSYS
 	}
+	t.Awaits(node.AwaitsEvent)
 	return nil, node.ErrWait
 }

@@ -21,7 +21,8 @@ type timerFD struct {
 	Counter
 	// base is the clock that it was made with, and by the one that due is by. A length of time is always monotonic.
 	base, by node.Clock
-	due      int64 // or machine.Never
+	timeline *node.Timeline // of those clocks, or nil
+	due      int64          // or machine.Never
 	interval int64
 	expiries uint64
 	// cancelOnSet has a read fail once if the date has jumped, which it had done jumps times.
@@ -30,8 +31,8 @@ type timerFD struct {
 }
 
 // NewTimerFD makes a timerfd on n.
-func NewTimerFD(n *node.Node, base node.Clock, flags uint32) caps.Ticket {
-	timer := &timerFD{base: base, due: machine.Never}
+func NewTimerFD(n *node.Node, timeline *node.Timeline, base node.Clock, flags uint32) caps.Ticket {
+	timer := &timerFD{timeline: timeline, base: base, due: machine.Never}
 	return NewRoamer(n, timer, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[timerfd]")
 }
 
@@ -40,7 +41,11 @@ func (f *timerFD) catchUp(n *node.Node, now int64) {
 		return
 	}
 	if f.expiries == 0 {
-		f.Activity.Onsets.NoteAt(n.Now()-(now-f.due), abi.POLLIN)
+		onset := n.Now()
+		if f.timeline == nil {
+			onset -= now - f.due
+		}
+		f.Activity.Onsets.NoteAt(onset, abi.POLLIN)
 		f.Activity.Arrived()
 	}
 	if f.interval == 0 {
@@ -58,7 +63,7 @@ func (f *timerFD) ready(n *node.Node) bool {
 		f.canceled, f.jumps = true, n.DateJumps()
 		f.Activity.Arrived()
 	}
-	f.catchUp(n, n.Read(f.by))
+	f.catchUp(n, n.ReadOn(f.timeline, f.by))
 	return f.expiries > 0 || f.canceled
 }
 
@@ -67,7 +72,7 @@ func (f *timerFD) await(t *node.Task) error {
 		const year = 365 * 24 * 3600 * node.Second
 		return t.WakeBy(node.Realtime, min(f.due, t.Node.Date()+year))
 	}
-	return t.WakeBy(f.by, f.due)
+	return t.WakeOn(f.timeline, f.by, f.due)
 }
 
 func (f *timerFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
@@ -112,7 +117,7 @@ func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if !ok {
 		return nil, abi.EINVAL
 	}
-	now := t.Node.Read(f.by)
+	now := t.Node.ReadOn(f.timeline, f.by)
 	f.catchUp(t.Node, now)
 	old := Timer{Interval: f.interval}
 	if f.due != machine.Never {
@@ -128,10 +133,10 @@ func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case s.Absolute:
 		f.by, f.due = f.base, s.New.Value
 	default:
-		f.by, f.due = node.Monotonic, t.Node.Now()+s.New.Value
+		f.by, f.due = node.Monotonic, t.Node.ReadOn(f.timeline, node.Monotonic)+s.New.Value
 	}
 	f.interval, f.expiries = s.New.Interval, 0
-	f.cancelOnSet = s.CancelOnSet && s.Absolute && f.base == node.Realtime
+	f.cancelOnSet = s.CancelOnSet && s.Absolute && f.base == node.Realtime && f.timeline == nil
 	f.canceled, f.jumps = false, t.Node.DateJumps()
 	f.Activity.Departed()
 	return old, nil

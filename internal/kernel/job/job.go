@@ -213,6 +213,7 @@ func (j *job) wait(t *node.Task) error {
 	for _, breach := range j.root.Breaches() {
 		j.notes.add("%s", breach)
 	}
+	j.noteChaos()
 	if j.terminated && j.exited.Status() != 0 { // a shell does not pass the signal on to its make
 		j.stop(t.Node, stopGrace)
 	}

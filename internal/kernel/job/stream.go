@@ -32,7 +32,7 @@ type stream struct {
 }
 
 func newStream(n *node.Node, owner cred.Owner) stream {
-	return stream{stat: ipc.NewStat(n, streamDevice, abi.S_IFIFO|0o600, owner)}
+	return stream{stat: ipc.NewStat(n, streamDevice, abi.S_IFIFO|0o600, owner), activity: ipc.Activity{Outside: node.AwaitsClient}}
 }
 
 func (s *stream) path() string { return "pipe:[" + strconv.FormatUint(s.stat.Ino, 10) + "]" }

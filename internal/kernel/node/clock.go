@@ -1,6 +1,9 @@
 package node
 
-import "rookery/internal/machine"
+import (
+	"rookery/internal/dice"
+	"rookery/internal/machine"
+)
 
 // Lengths of time, in the clock's nanoseconds.
 const (
@@ -46,7 +49,7 @@ func (n *Node) BeginWindow(now int64, seed uint64) {
 	time := n.host.advance(now - n.calendar.set)
 	n.learnTime(time, max(now, n.dateAfter(time-n.Now())))
 	n.calendar.leads = n.calendar.ahead > n.calendar.set
-	n.random ^= seed
+	n.random ^= dice.Dice(seed)
 	n.secret.stir(seed)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/dice"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
 	"rookery/internal/storage/image"
@@ -149,8 +150,8 @@ type Node struct {
 	fine     fineClock
 	host     hostClock
 	calendar calendar
-	random   uint64
-	secret   secret
+	random   dice.Dice
+	secret   Secret
 	digest   uint64
 	serial   uint64
 	parts    []any
@@ -197,15 +198,9 @@ func (n *Node) NewName() Name {
 // Charge moves the position on for work on so many bytes.
 func (n *Node) Charge(bytes int) { n.Ticks += uint64(bytes) / 16 }
 
-// Random returns the next number of a sequence (SplitMix64) that is stirred by every log entry.
+// Random returns the next number of a sequence that is stirred by every log entry.
 // One number gives the others away, so it is for the kernel's own choices. Guests get FillRandom.
-func (n *Node) Random() uint64 {
-	n.random += 0x9e3779b97f4a7c15
-	z := n.random
-	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
-	z = (z ^ z>>27) * 0x94d049bb133111eb
-	return z ^ z>>31
-}
+func (n *Node) Random() uint64 { return n.random.Roll() }
 
 // Mix adds a value to the digest by which a replay is compared with the first run.
 func (n *Node) Mix(v uint64) { n.digest = bits.RotateLeft64(n.digest^v, 27) * 0x9e3779b97f4a7c15 }

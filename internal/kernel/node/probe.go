@@ -21,6 +21,8 @@ type Sleep struct {
 	Asleep bool
 	// For is how long it is until a time for which the task waits, or one that serves it; or machine.Never.
 	For int64
+	// Awaits is AwaitsWork unless it is Asleep, and it and all that serve it have said what for.
+	Awaits Awaited
 }
 
 // Step may return ErrWait. Only its first call looks at target.
@@ -39,11 +41,16 @@ func (p *Probe) Step(t, target *Task) (Sleep, error) {
 		return Sleep{}, err
 	}
 	t.probing = false
-	found := Sleep{p.target.turn == p.turn && !p.target.woken, p.target.UntilAlarm()}
+	found := Sleep{p.target.turn == p.turn && !p.target.woken, p.target.UntilAlarm(), p.target.awaited}
+	if !found.Asleep {
+		found.Awaits = AwaitsWork
+	} else if p.round.Len() > 0 {
+		found.Awaits = max(found.Awaits, AwaitsEvent)
+	}
 	for i := range p.round.Len() {
 		answer, _ := p.round.Answer(i)
 		further := answer.(Sleep)
-		found = Sleep{found.Asleep && further.Asleep, min(found.For, further.For)}
+		found = Sleep{found.Asleep && further.Asleep, min(found.For, further.For), found.Awaits.with(further.Awaits)}
 	}
 	return found, nil
 }

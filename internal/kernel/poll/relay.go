@@ -70,6 +70,7 @@ func (a *awaitPart) Serve(t *node.Task) (any, error) {
 	if a.interest.met(r) || t.Interrupted() || t.Node.Now() >= a.deadline {
 		return r, nil
 	}
+	t.Awaits(node.AwaitsEvent)
 	return nil, t.WakeAt(a.deadline)
 }
 

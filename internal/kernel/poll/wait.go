@@ -116,6 +116,7 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 		w.askElsewhere(t)
 	}
 	if !stop && !w.round.Any() {
+		t.Awaits(node.AwaitsEvent)
 		return nil, t.WakeAt(w.Deadline)
 	}
 	if !w.hurried && !over {

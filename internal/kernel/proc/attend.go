@@ -13,6 +13,9 @@ func (t *Thread) Attend() error {
 	if !t.framing && t.exit == nil && t.Mem.Flush() == node.ErrWait {
 		return node.ErrWait
 	}
+	if t.Role != nil {
+		t.Role.ready = false
+	}
 	t.CheckCPUTime() // a thread that moves often may never use up a slice
 	for !t.gone {
 		if done, err := t.attendOnce(); done || err != nil {
@@ -76,7 +79,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 		t.restoreMask()
 		return false, nil
 	}
-	if t.interrupted != 0 {
+	if t.interrupted != 0 && t.Role == nil {
 		t.restartCall()
 	}
 	if t.Profiler.hasUnnamed() {
@@ -87,6 +90,9 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	}
 	if err := t.awaitRelease(); err != nil {
 		return true, err
+	}
+	if t.Role != nil {
+		return true, t.awaitCue()
 	}
 	return true, t.awaitRound()
 }

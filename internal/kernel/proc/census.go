@@ -167,6 +167,9 @@ func (r *headcount) count(task *node.Task) {
 		if p.alarm != nil {
 			r.found.Soonest = min(r.found.Soonest, p.alarm.UntilAlarm())
 		}
+		if p.director != nil {
+			r.found.Soonest = min(r.found.Soonest, p.director.untilDeadline())
+		}
 		for _, t := range p.threads {
 			r.found.Threads, r.found.Least = r.found.Threads+1, min(r.found.Least, p.PID)
 			t.Attention = t.Attention || r.Hold

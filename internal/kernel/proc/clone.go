@@ -2,6 +2,7 @@ package proc
 
 import (
 	"cmp"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -273,7 +274,7 @@ func (c *Clone) process(t *Thread) error {
 		attributes.dropHandlers()
 	}
 	p := parent.table.newProcess(c.tid, parent.Job, &attributes)
-	p.Space, p.exitSignal = space, abi.Signal(c.Flags&abi.CSIGNAL)
+	p.Space, p.exitSignal, p.director = space, abi.Signal(c.Flags&abi.CSIGNAL), parent.director
 	if c.Flags&abi.CLONE_FILES != 0 {
 		p.Files = parent.Files.Retain()
 	} else {
@@ -346,6 +347,9 @@ func (c *Clone) start(parent *Thread, p *Process) *Thread {
 	}
 	if c.Flags&abi.CLONE_PARENT_SETTID != 0 {
 		parent.Mem.Write(c.ParentTIDAddr, tid)
+	}
+	if child.Role != nil {
+		child.Role.Affinity = slices.Clone(parent.Role.Affinity)
 	}
 	if parent.Trace != nil {
 		c.traced = parent.traceClone(child, c.Flags)

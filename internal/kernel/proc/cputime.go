@@ -58,6 +58,9 @@ func (t *Thread) ChargeKernel(n *node.Node, ticks uint64) {
 
 // CheckCPUTime sends the signals that the thread's running has made due. It is called between time slices.
 func (t *Thread) CheckCPUTime() {
+	if t.Role != nil && t.Role.director.performing { // only the end of a turn is at the same place in every run
+		return
+	}
 	t.fireTimers()
 	p := t.Process
 	if !p.groupState.Timed {

@@ -45,7 +45,7 @@ func (p *Process) Watchpoints() []riscv.Watchpoint {
 // held reports that the thread must not run now.
 func (t *Thread) held() bool {
 	m := &t.Process.groupState
-	return m.Stopped && t.Trace == nil || t.owesNotice() || m.Halted && m.Only != t.TID
+	return m.Stopped && t.Trace == nil || t.owesNotice() || m.Halted && m.Only != t.TID && (m.Only == 0 || t.Role == nil) // no debugger overrules a seed
 }
 
 // LapsedCovers are the breakpoints in its memory that no debugger waits at.
@@ -263,7 +263,7 @@ func (r *debugThread) Serve(task *node.Task) (any, error) {
 	case r.Op == debug.SetSignal:
 		return debug.Answer{}, t.setSignal(abi.Signal(r.Signal), abi.Signal(r.Reported))
 	case !t.Calling && !t.inCall():
-	case now < r.deadline && !t.awaitsVfork(): // the call's result would overwrite what is written, or be lost if what is read were put back
+	case now < r.deadline && !t.awaitsVfork() && (t.Role == nil || !t.Role.asleep): // the call's result would overwrite what is written, or be lost if what is read were put back
 		return nil, task.WakeAt(now + node.Millisecond)
 	case r.Op == debug.WriteRegisters:
 		return nil, abi.EBUSY

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/chaos"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/fs"
@@ -238,6 +239,9 @@ type Program struct {
 	Blocked abi.SigSet
 	// CPU is as in Settings.
 	CPU riscv.Extensions
+	// Jostled is too. Chaos, unless it is nil, gives the job a director instead.
+	Jostled bool
+	Chaos   *chaos.Options
 	// Files becomes the process's, if it starts.
 	Files *caps.Table
 	// Terminal is its controlling terminal, if it has one.
@@ -288,6 +292,10 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 		return nil, err
 	}
 	e.loader.pid, e.loader.by, e.loader.cpu = fs.Unborn, program.Credentials, program.CPU
+	if program.Chaos != nil {
+		t.Secret = node.NewSecret(seedFor(forFirstProgram, program.Chaos))
+		defer func() { t.Secret = nil }()
+	}
 	if e.loaded, err = e.loader.step(t, a, program.Files); err == node.ErrWait {
 		return nil, err
 	} else if err != nil {
@@ -307,7 +315,11 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	first.Credentials, first.CPU, first.Mask = a.Credentials, program.CPU, program.Blocked&^unblockable
-	if program.Lockstep {
+	if program.Chaos != nil {
+		root.director = k.newDirector(program.Chaos)
+		p.director, program.Lockstep, program.Profiled = root.director, false, false
+	}
+	if first.Jostled = program.Jostled && program.Chaos == nil; program.Lockstep {
 		first.Stride = new(Stride)
 	}
 	if program.Profiled {

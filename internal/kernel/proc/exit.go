@@ -111,7 +111,9 @@ func (e *threadExit) step(t *Thread) error {
 	}
 	t.passOn(^abi.SigSet(0))
 	t.Record(event.Event{Kind: event.End})
-	t.remove()
+	if t.remove(); p.director != nil {
+		p.director.dismiss(t)
+	}
 	p.table.forgetAll(traveller{t.TID, true}, t.life, t.visited, t.TID != p.PID)
 	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Tracer: t.Tracer(), Status: e.status, undo: undoExit{list: t.UndoList, at: t.UndoAt}})
 	return nil
@@ -155,6 +157,14 @@ type threadEnded struct {
 
 func (r *threadEnded) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
+	answer, err := r.serve(t, p)
+	if p.director != nil && err != node.ErrWait {
+		p.director.endings--
+	}
+	return answer, err
+}
+
+func (r *threadEnded) serve(t *node.Task, p *Process) (any, error) {
 	if !r.counted {
 		if err := p.dischargeThread(t, &r.quota); err != nil {
 			return nil, err

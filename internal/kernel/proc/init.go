@@ -23,5 +23,5 @@ func (k *Table) Affinity(t *node.Task, tid PID) (node.Set, error) {
 	if thread == nil {
 		return nil, err
 	}
-	return thread.Affinity, nil
+	return *thread.ShownAffinity(), nil
 }

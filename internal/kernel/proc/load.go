@@ -180,15 +180,15 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 	result := &loaded{space: vm.NewSpace(t.Node), dynamic: helper != nil, exe: l.program.Source.Path, exeFile: l.program.File, exeAt: l.program.At}
 	result.credentials, result.secure = credentials, secure
 	result.unreadable = l.by.Permit(l.program.Ownership, abi.R_OK) != nil
-	if err := l.build(t.Node, result, main, helper, a); err != nil {
+	if err := l.build(t, result, main, helper, a); err != nil {
 		result.space.Release()
 		return nil, err
 	}
 	return result, nil
 }
 
-func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a *Attributes) error {
-	space := result.space
+func (l *loader) build(t *node.Task, result *loaded, main, helper *elfLayout, a *Attributes) error {
+	n, space := t.Node, result.space
 	var bias, helperBias uint64
 	if main.movable {
 		bias = main.biasFor(MovableBase)
@@ -215,7 +215,7 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a 
 	if result.secure {
 		secure = 1
 	}
-	stack := l.stack(n, append([]uint64{
+	stack := l.stack(t, append([]uint64{
 		abi.AT_PHDR, main.headers + bias, abi.AT_PHENT, elfSegmentSize, abi.AT_PHNUM, main.headerCount,
 		abi.AT_PAGESZ, vm.PageSize, abi.AT_BASE, helperBias, abi.AT_FLAGS, 0, abi.AT_ENTRY, main.entry + bias,
 		abi.AT_UID, uint64(real.UID), abi.AT_EUID, uint64(acting.UID), abi.AT_GID, uint64(real.GID), abi.AT_EGID, uint64(acting.GID),
@@ -248,9 +248,9 @@ func StackSize(limit uint64) uint64 { return vm.RoundUp(min(limit, vm.MaxStack))
 
 // stack lays out what a program finds above its first stack pointer: argc, argv, envp and the
 // auxiliary vector, and then the strings.
-func (l *loader) stack(n *node.Node, aux []uint64) []byte {
+func (l *loader) stack(t *node.Task, aux []uint64) []byte {
 	text := make([]byte, 16)
-	n.FillRandom(text)
+	t.FillRandom(text)
 	var offsets []int
 	for _, s := range slices.Concat(l.Argv, l.Env, []string{l.execfn}) {
 		offsets = append(offsets, len(text))

@@ -30,6 +30,7 @@ type Process struct {
 	Score Score
 
 	table      *Table
+	director   *director   // if its job has a seed
 	threads    []*Thread   // those that are here
 	attributes *Attributes // nil on a member that has no grant
 	groupState groupState
@@ -231,7 +232,9 @@ func (p *Process) setGroupState(m groupState) {
 	}
 	if m.Stopped || m.Halted || m.Dying {
 		for _, t := range p.threads {
-			if t.held() || m.Dying && t.TID != m.Survivor {
+			if t.Role != nil && !m.Stopped && !m.Dying {
+				t.Attention = true // a call that a debugger interrupted would lose its place among the sleepers
+			} else if t.held() || m.Dying && t.TID != m.Survivor {
 				t.poke()
 			}
 		}

@@ -33,17 +33,23 @@ func (t *Thread) RegisterSequences(r Rseq) {
 		t.showCPU(0, math.MaxUint32)
 	}
 	if t.Rseq = r; r.Addr != 0 {
-		t.showCPU(uint32(t.Task.Node.ID), uint32(t.Task.Node.ID))
+		t.showCPU(uint32(t.ShownCPU()), uint32(t.ShownCPU()))
 	}
 }
 
 // BeginTurn is for a thread that has been given the core.
 func (t *Thread) BeginTurn() {
-	k, r := t.Process.table, &t.Rseq
-	if r.Exposed && k.lastOnCore != t.TID && t.MayBeInSequence() {
-		r.preempted, t.Attention = true, true
+	k := t.Process.table
+	if t.Rseq.Exposed && k.lastOnCore != t.TID && t.Role == nil { // with one, only the threads of its job count
+		t.preemptSequence()
 	}
 	k.lastOnCore = t.TID
+}
+
+func (t *Thread) preemptSequence() {
+	if r := &t.Rseq; r.Exposed && t.MayBeInSequence() {
+		r.preempted, t.Attention = true, true
+	}
 }
 
 // MayBeInSequence is false only if the thread is sure to be in no critical section. Otherwise each of its instructions must
@@ -59,7 +65,7 @@ func (t *Thread) MayBeInSequence() bool {
 
 // ResumeSequence is the last thing before a thread that has had Attention runs here. It returns ErrWait or nil.
 func (t *Thread) ResumeSequence() error {
-	r, cpu := &t.Rseq, uint32(t.Task.Node.ID)
+	r, cpu := &t.Rseq, uint32(t.ShownCPU())
 	if r.Addr == 0 || !r.preempted && r.shown == cpu+1 {
 		return nil
 	}

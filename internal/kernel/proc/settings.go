@@ -33,6 +33,8 @@ type Settings struct {
 	Filters      *seccomp.Filters
 	// CPU, unless it is 0, has the extensions that every core shows the thread, in the place of its own.
 	CPU riscv.Extensions
+	// Jostled has it take short turns with the threads that share its memory and its core: see jostle.go.
+	Jostled bool
 	// Credentials are changed by Become.
 	Credentials *cred.Credentials
 }

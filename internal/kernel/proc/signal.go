@@ -195,7 +195,9 @@ func (t *Thread) Signal(info abi.SigInfo) error {
 
 // Force sends a signal that an instruction caused. If it is blocked or ignored, it kills.
 func (t *Thread) Force(info abi.SigInfo) {
-	t.taken, t.Attention = &info, true
+	if t.taken, t.Attention = &info, true; t.Role != nil {
+		t.Role.noteFault(t, info)
+	}
 }
 
 // SetMask changes the signals that the thread blocks.
@@ -315,7 +317,10 @@ func (a *Attributes) unhandled(set abi.SigSet) abi.SigSet {
 }
 
 // AwaitSignal has the thread's task stepped when a signal arrives, blocked or not.
-func (t *Thread) AwaitSignal() error { return t.Process.changed.Wait(t.Task) }
+func (t *Thread) AwaitSignal() error {
+	t.Task.Awaits(node.AwaitsEvent)
+	return t.Process.changed.Wait(t.Task)
+}
 
 type takeSignal struct {
 	PID    PID

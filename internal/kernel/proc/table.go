@@ -35,6 +35,7 @@ type Table struct {
 	InLockstep int
 
 	node       *node.Node
+	directors  []*director
 	lastOnCore PID
 	processes  map[PID]*Process
 	threads    map[PID]*Thread

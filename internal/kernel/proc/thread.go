@@ -90,6 +90,8 @@ type Thread struct {
 	Newborn bool
 	// Plans belongs to the scheduler.
 	Plans Plans
+	// Role is nil unless its job has a seed.
+	Role *Role
 	// Left is woken when it is Gone.
 	Left node.Queue
 	// Guards are those of the system call that it is in.
@@ -185,7 +187,8 @@ type Plans struct {
 		Waiting               bool // for a fresh time
 	}
 	// Pose is a hash of its registers at the end of its last slice.
-	Pose uint64
+	Pose   uint64
+	Jostle Jostle
 	// Spin is for sched/spin.go.
 	Spin struct {
 		// Watched is what it was last found waiting on, and Doublings says how much later than usual it is first looked at.
@@ -221,6 +224,9 @@ func (p *Process) addThread(c Context) *Thread {
 	k.crowd.add(p.Job, 1)
 	k.filterBytes += t.Filters.Weight()
 	delete(k.went, traveller{t.TID, true})
+	if p.director != nil {
+		p.director.admit(t)
+	}
 	if p.Account.doomed {
 		p.Terminate(abi.StatusKilled(abi.SIGKILL))
 	}
@@ -247,7 +253,9 @@ func (t *Thread) Gone() bool { return t.gone }
 
 // poke makes the thread look at its signals and its process's group state, and cuts a wait short for that.
 func (t *Thread) poke() {
-	t.Attention = true
+	if t.Attention = true; t.Role != nil {
+		t.Role.noteSignal(t)
+	}
 	w, waits := t.Task.Request().(Waiter)
 	if waits {
 		if _, inCall := w.Awaited(); !inCall {
@@ -287,12 +295,14 @@ func (t *Thread) inherit(tid PID) Context {
 }
 
 // Deadline turns a timeout into a time, the same for every step of a call.
-func (t *Thread) Deadline(timeout int64) int64 { return t.DeadlineFrom(t.Task.Node.Now(), timeout) }
+func (t *Thread) Deadline(timeout int64) int64 {
+	return t.Until(node.Monotonic, t.DeadlineFrom(t.Task.Node.ReadOn(t.Process.Timeline(), node.Monotonic), timeout))
+}
 
 // DeadlineFrom is Deadline on a clock that shows now.
 func (t *Thread) DeadlineFrom(now, timeout int64) int64 {
 	if t.deadline == 0 {
-		t.deadline = now + min(timeout, 1<<62)
+		t.deadline = now + min(timeout, farthest)
 	}
 	return t.deadline
 }

@@ -56,8 +56,8 @@ func (r *describeThread) Serve(task *node.Task) (any, error) {
 			return nil, err
 		}
 		r.found = ThreadDescription{
-			TID: t.TID, Tracer: t.Tracer(), State: Running, Name: t.Name, Kernel: task.Node.ID, Started: t.Started, Time: t.CPUTime(),
-			Pending: t.signals.set, Blocked: t.Mask, Affinity: t.Affinity, Settings: t.Settings,
+			TID: t.TID, Tracer: t.Tracer(), State: Running, Name: t.Name, Kernel: t.ShownCPU(), Started: t.Started, Time: t.CPUTime(),
+			Pending: t.signals.set, Blocked: t.Mask, Affinity: *t.ShownAffinity(), Settings: t.Settings,
 		}
 		if s := t.traceStop; s != nil && !s.over {
 			r.found.State = Traced

@@ -54,7 +54,7 @@ func (p *Process) clock(timer *Timer) int64 {
 	if timer.CPU {
 		return timer.reading(p.cost().Times(p.table.node))
 	}
-	return p.table.node.Read(timer.by)
+	return p.table.node.ReadOn(p.Timeline(), timer.by)
 }
 
 // setTimers replaces the timers, and has the task that watches them look again.
@@ -82,7 +82,7 @@ func (a alarm) Serve(t *node.Task) (any, error) {
 			p.fire(timer, now, 0)
 		}
 		if timer.due != 0 {
-			waiting = t.WakeBy(timer.by, timer.due)
+			waiting = t.WakeOn(p.Timeline(), timer.by, timer.due)
 		}
 	}
 	return nil, waiting
@@ -270,7 +270,7 @@ func (r *SetTimer) serve(t *node.Task, p *Process) (any, error) {
 	}
 	old := r.apply(timer, p.clock(timer))
 	if r.To != nil && !timer.CPU {
-		r.rebase(t.Node, timer)
+		r.rebase(p, timer)
 	}
 	if r.To != nil {
 		p.setTimers(p.timers)
@@ -282,13 +282,13 @@ func (r *SetTimer) serve(t *node.Task, p *Process) (any, error) {
 }
 
 // rebase puts a timer that has just been set on the clock that it is to run by.
-func (r *SetTimer) rebase(n *node.Node, timer *Timer) {
+func (r *SetTimer) rebase(p *Process, timer *Timer) {
 	if r.Absolute {
 		timer.by = timer.Base
 		return
 	}
 	if timer.due != 0 {
-		timer.due += n.Now() - n.Read(timer.by)
+		timer.due += p.table.node.ReadOn(p.Timeline(), node.Monotonic) - p.clock(timer)
 	}
 	timer.by = node.Monotonic
 }

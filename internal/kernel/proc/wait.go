@@ -353,12 +353,13 @@ func (w *Wait) anyChild(p *Process) bool {
 type Root struct {
 	PID PID
 	// Job is what the process and all its descendants have as theirs.
-	Job    node.Name
-	ended  bool
-	status abi.WaitStatus
-	waits  node.Queue
-	lead   node.LeadWait
-	ledger *ledger // if the job has a quota
+	Job      node.Name
+	ended    bool
+	status   abi.WaitStatus
+	waits    node.Queue
+	lead     node.LeadWait
+	ledger   *ledger   // if the job has a quota
+	director *director // if it has a seed
 }
 
 func (r *Root) end(status abi.WaitStatus) {

@@ -81,7 +81,7 @@ func uuid(t *node.Task, _ *fs.Query, _ int) (string, error) {
 		return "", err
 	}
 	var b [16]byte
-	t.Node.FillRandom(b[:])
+	t.FillRandom(b[:])
 	return uuidText(b) + "\n", nil
 }
 

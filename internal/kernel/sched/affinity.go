@@ -84,7 +84,7 @@ func (r *SetAffinity) Serve(task *node.Task) (any, error) {
 		if err := checkAffinity(t, r.Affinity); err != nil {
 			return nil, err
 		}
-		t.Affinity, t.Attention = r.Affinity, true
+		*t.ShownAffinity(), t.Attention = r.Affinity, true
 		if t.Task.Busy() && !t.Plans.Evicted {
 			Of(n).nursery.waiting.WakeAll() // it may be there
 			return nil, nil

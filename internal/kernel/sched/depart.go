@@ -52,6 +52,10 @@ const (
 func (d *Departure) Step(t *proc.Thread) error {
 	n := t.Task.Node
 	s := Of(n)
+	if t.Role != nil {
+		t.Newborn = false
+		return nil
+	}
 	if t.Mem.Pinning() && t.MayRunOn(n, n.ID) && !s.homeward(t) {
 		return nil // it must first use the pages that it waited for, or it might move for ever and never run
 	}

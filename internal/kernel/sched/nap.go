@@ -25,7 +25,7 @@ func Spinning(t *proc.Thread) bool {
 	}
 	p.LastYield = t.Ticks
 	p.Yields++
-	return p.Yields%yieldsPerNap == 0
+	return p.Yields%yieldsPerNap == 0 && t.Role == nil
 }
 
 // A Nap lasts until the next entry, and asks for one soon. The thread still counts as load, and its share of

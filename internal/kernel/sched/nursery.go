@@ -47,7 +47,8 @@ func (d *Departure) placeNewborn(s *Scheduler, t *proc.Thread) (held bool) {
 		d.heldUntil = now + longestHold
 	}
 	onTrial := score.Grace > 0 || score.Survey != nil || now < score.Probed+probeGap || score.Scouting && now < score.Scouted+probeGap
-	return p.Home == s.node.ID && onTrial && now < d.heldUntil && now >= score.Failed+probeGap && (s.fetching > 0 || hasRunningSibling(t))
+	// A short test of a race would be over before the threads had met.
+	return !t.Jostled && p.Home == s.node.ID && onTrial && now < d.heldUntil && now >= score.Failed+probeGap && (s.fetching > 0 || hasRunningSibling(t))
 }
 
 func hasRunningSibling(t *proc.Thread) bool {

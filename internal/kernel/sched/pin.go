@@ -28,7 +28,7 @@ func (p *Pin) Step(t *proc.Thread, affinity node.Set) error {
 		return err
 	}
 	allowed := proc.Context{Affinity: affinity, Needs: t.Needs}
-	if p.searches == nil && !allowed.MayRunOn(n, n.ID) {
+	if p.searches == nil && t.Role == nil && !allowed.MayRunOn(n, n.ID) {
 		p.began, p.unasked = n.Now(), affinity
 		if affinity == nil {
 			p.unasked = n.Everyone()
@@ -40,7 +40,7 @@ func (p *Pin) Step(t *proc.Thread, affinity node.Set) error {
 			return err
 		}
 	}
-	t.Affinity = affinity
+	*t.ShownAffinity() = affinity
 	return nil
 }
 

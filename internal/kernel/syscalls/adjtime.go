@@ -45,7 +45,7 @@ func readTimex(c *Call, addr uint64) (uint64, error) {
 	}
 	c.Store(addr, &abi.Timex{
 		Modes: asked.Modes, MaxError: unknownError, EstError: unknownError, Status: abi.STA_UNSYNC, Constant: 2, Precision: 1,
-		Tolerance: 500 << 16, Time: abi.NewTimeval(c.Node.Show(node.Realtime)), Tick: 10_000,
+		Tolerance: 500 << 16, Time: abi.NewTimeval(c.Thread.Show(node.Realtime)), Tick: 10_000,
 	})
 	return abi.TIME_ERROR, nil
 }

@@ -37,7 +37,9 @@ var clockWaitOf = stateOf[clockWait]()
 // awaitFreshTime goes before a reading of the kernel's clocks. It may return ErrWait.
 func (c *Call) awaitFreshTime() error {
 	now, spin := c.Node.Now(), &c.Thread.Plans.ClockSpin
-	if spin.Waiting {
+	if c.Thread.Role != nil { // its clocks are its job's
+		return nil
+	} else if spin.Waiting {
 		if w := clockWaitOf(c); w.spinning {
 			c.Thread.ChargeClockSpin(now - w.began)
 		}

@@ -94,6 +94,9 @@ func newFutexWait(c *Call, bits uint32, absolute bool, place node.Name) (*vm.Fut
 	} else if absolute {
 		wait.Clock = node.Uptime
 	}
+	if absolute {
+		wait.Deadline = c.Thread.Until(wait.Clock, deadline)
+	}
 	return new(wait), nil
 }
 

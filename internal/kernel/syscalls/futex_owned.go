@@ -82,6 +82,7 @@ func (s *futexLocking) contend(c *Call, op int) (err error) {
 			if op == abi.FUTEX_LOCK_PI || c.Int(1)&abi.FUTEX_CLOCK_REALTIME != 0 {
 				s.clock = node.Realtime
 			}
+			s.deadline = c.Thread.Until(s.clock, s.deadline)
 		}
 		s.claim = vm.Claim{TID: c.Thread.TID, Since: c.Node.Now()}
 	}

@@ -24,7 +24,7 @@ const (
 	allBarriers = 2*registerSyncCore - 1
 )
 
-// sysMembarrier has only to see who has registered: memory is sequentially consistent.
+// sysMembarrier has only to see who has registered: memory is sequentially consistent, and under RVWMO every call is a fence on all threads.
 func sysMembarrier(c *Call) (uint64, error) {
 	if c.Int(1) != 0 {
 		return 0, abi.EINVAL

@@ -93,7 +93,8 @@ func mqDeadline(c *Call) (int64, error) {
 	if c.Args[4] == 0 || c.Ask.Begun() {
 		return machine.Never, nil
 	}
-	return c.Timespec(c.Args[4])
+	date, err := c.Timespec(c.Args[4])
+	return c.Thread.Until(node.Realtime, date), err
 }
 
 type mqSending struct {

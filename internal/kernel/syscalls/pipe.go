@@ -71,7 +71,7 @@ func sysTimerfdCreate(c *Call) (uint64, error) {
 	}
 	base, _ := c.clockOf(clock).ofNode()
 	return installNew(c, flags, func() (caps.Ticket, error) {
-		return ipc.NewTimerFD(c.Node, base, flags), nil
+		return ipc.NewTimerFD(c.Node, c.Thread.Process.Timeline(), base, flags), nil
 	})
 }
 

@@ -97,7 +97,7 @@ func (p *polling) await(c *Call, timeout uint64) ([]poll.Found, error) {
 	if err != nil {
 		return nil, err
 	}
-	left := max(0, p.wait.Deadline-c.Node.Now())
+	left := c.Thread.TimeLeft(p.wait.Deadline)
 	if p.timed && len(p.closed) == 0 {
 		c.Store(timeout, abi.NewTimespec(left))
 	}

@@ -82,7 +82,7 @@ func sysGetAffinity(c *Call) (uint64, error) {
 }
 
 func sysGetcpu(c *Call) (uint64, error) {
-	for i, value := range []node.ID{c.Node.ID, 0} {
+	for i, value := range []node.ID{c.Thread.ShownCPU(), 0} {
 		if c.Args[i] != 0 {
 			c.Mem.Write(c.Args[i], []byte{byte(value), byte(value >> 8), 0, 0})
 		}

@@ -126,6 +126,7 @@ func sysSigsuspend(c *Call) (uint64, error) {
 	if c.WaitMask(mask); c.Task.Interrupted() {
 		return 0, abi.ERESTARTNOHAND
 	}
+	c.Task.Awaits(node.AwaitsEvent)
 	return 0, node.ErrWait
 }
 

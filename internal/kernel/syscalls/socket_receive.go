@@ -73,7 +73,7 @@ func sysRecvmmsg(c *Call) (uint64, error) {
 		length, err := r.recvmsg(c, addr, flags)
 		b.over = err == nil && r.last.Urgent
 		if err == nil && timeoutAddr != 0 {
-			left := max(b.deadline-c.Node.Now(), 0)
+			left := c.Thread.TimeLeft(b.deadline)
 			c.Store(timeoutAddr, abi.NewTimespec(left))
 			b.over = b.over || left == 0
 		}

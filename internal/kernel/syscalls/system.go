@@ -76,7 +76,7 @@ func storeSysinfo(c *Call, chip proc.Statistics) {
 		_           uint32
 	}
 	info.Total = c.Node.TotalMemory()
-	info.Uptime, info.Loads, info.Free = (c.Node.Show(node.Uptime)+node.Second-1)/node.Second, chip.Loads, info.Total-min(chip.Used, info.Total)
+	info.Uptime, info.Loads, info.Free = (c.Thread.Show(node.Uptime)+node.Second-1)/node.Second, chip.Loads, info.Total-min(chip.Used, info.Total)
 	info.Shared, info.Processes, info.Unit = chip.Files, uint16(chip.Tasks), 1
 	c.Store(c.Args[0], &info)
 }
@@ -96,7 +96,7 @@ func sysGetrandom(c *Call) (uint64, error) {
 		return 0, abi.EFAULT
 	}
 	b := make([]byte, *room)
-	c.Node.FillRandom(b)
+	c.Task.FillRandom(b)
 	c.Mem.Write(c.Args[0], b)
 	return uint64(len(b)), nil
 }

@@ -230,6 +230,7 @@ func (w *FutexWait) Serve(t *node.Task) (any, error) {
 	case t.Interrupted():
 		err = abi.ERESTARTSYS
 	default:
+		t.Awaits(node.AwaitsEvent)
 		return nil, t.WakeBy(w.Clock, w.Deadline)
 	}
 	m.takeSleepers(w.sleeper.key, 1, func(s *sleeper) bool { return s == w.sleeper })

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/riscv/rvwmo"
 )
 
 // Why an access fails, apart from ErrWait.
@@ -58,6 +59,17 @@ func (s *Space) Look(addr uint64, into []byte, access riscv.Access) error {
 		into, addr = into[n:], addr+uint64(n)
 	}
 	return nil
+}
+
+// WordAt names the bytes at an address that Resolve has found, the same for all who map them.
+func (s *Space) WordAt(addr uint64) rvwmo.Word {
+	name := s.name
+	if s.mapsShared {
+		if m := s.arenaAt(addr).find(addr); m.sharesObject() {
+			name, addr = m.Source.Object.name, m.Offset+addr-m.Start
+		}
+	}
+	return rvwmo.Word{Object: name.Serial<<16 | uint64(name.Home), Offset: addr}
 }
 
 // Spin is riscv.Spin through Look. It resolves each page of code once.

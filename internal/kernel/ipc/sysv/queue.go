@@ -85,6 +85,7 @@ func (c *QueueCall) wait(t *node.Task, on *node.Queue, refusal abi.Errno) error 
 	case t.Interrupted():
 		return abi.ERESTARTNOHAND
 	}
+	t.Awaits(node.AwaitsEvent)
 	c.waited = true
 	return on.Wait(t)
 }

@@ -104,6 +104,7 @@ func (op *Operate) Serve(t *node.Task) (any, error) {
 	case t.Interrupted():
 		err = abi.ERESTARTNOHAND
 	default:
+		t.Awaits(node.AwaitsEvent)
 		return nil, t.WakeAt(op.Deadline)
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(other *Operate) bool { return other == op })

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/control/client"
+	"rookery/internal/kernel/chaos"
+)
+
+// chaosFlags ask for a search for races, which a seed repeats.
+type chaosFlags struct {
+	seed *uint64
+	weak bool
+}
+
+const (
+	seedHelp  = "switch threads as `SEED` chooses, a number or random: one seed gives one run"
+	modelHelp = "the `MODEL` of memory: sc, or rvwmo to show by the seed what missing fences allow"
+)
+
+// add is for run and exec.
+//
+// Both are off because the job then has one core, clocks of its own and random bytes that follow from the seed, and threads that
+// compete take up to twice as long. Turn them on to look for a race, or to repeat one. See journal/finding-races.md.
+func (f *chaosFlags) add(cmd *cobra.Command) {
+	cmd.Flags().Func("chaos", seedHelp+" (default: $"+chaos.SeedVariable+")", f.setSeed)
+	cmd.Flags().Func("memory-model", modelHelp+" (default: $"+chaos.ModelVariable+")", f.setModel)
+}
+
+// readVariables stands in for the flags that were not given. An empty variable is none.
+func (f *chaosFlags) readVariables(cmd *cobra.Command) error {
+	read := func(flag, variable string, set func(string) error) error {
+		if text := os.Getenv(variable); !cmd.Flags().Changed(flag) {
+			if err := unlessEmpty(set, text); err != nil {
+				return fmt.Errorf("%s=%s: %w", variable, text, err)
+			}
+		}
+		return nil
+	}
+	return cmp.Or(read("chaos", chaos.SeedVariable, f.setSeed), read("memory-model", chaos.ModelVariable, f.setModel))
+}
+
+func unlessEmpty(set func(string) error, text string) error {
+	if text == "" {
+		return nil
+	}
+	return set(text)
+}
+
+// randomSeed is short enough to be typed again.
+func randomSeed() uint64 { return uint64(rand.Uint32()) }
+
+func (f *chaosFlags) setSeed(text string) error {
+	seed, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
+	if strings.TrimSpace(text) == "random" {
+		seed, err = randomSeed(), nil
+	}
+	if err != nil {
+		return errors.New(`a seed is "random", or a whole number of at most 64 bits that is not negative`)
+	}
+	f.seed = &seed
+	return nil
+}
+
+func (f *chaosFlags) setModel(text string) error {
+	switch model := strings.ToLower(strings.TrimSpace(text)); model {
+	case "sc", "rvwmo":
+		f.weak = model == "rvwmo"
+		return nil
+	}
+	return errors.New(`the memory model is "sc", for sequential consistency, or "rvwmo"`)
+}
+
+// apply follows the flags that look into the job.
+func (f *chaosFlags) apply(job *client.Job) error {
+	switch {
+	case f.seed == nil && !f.weak:
+		return nil
+	case job.Profile || job.Lockstep:
+		return fmt.Errorf("a job with a seed runs one thread at a time, so it has no report, trace or profile: leave those out, or else --chaos, --memory-model, $%s and $%s",
+			chaos.SeedVariable, chaos.ModelVariable)
+	}
+	job.Chaos = &chaos.Options{Seed: *cmp.Or(f.seed, new(randomSeed())), Weak: f.weak}
+	return nil
+}

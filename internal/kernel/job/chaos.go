@@ -1,0 +1,23 @@
+package job
+
+import "cmp"
+
+// noteChaos tells the user of a job that has a seed how to repeat it, if it has failed, and of anything that would make that another run.
+func (j *job) noteChaos() {
+	options, disturbance := j.root.Chaos()
+	if options == nil {
+		return
+	}
+	var outside string
+	if j.start.Network != nil {
+		outside = "it has a network, whose answers come when they do"
+	} else if !j.start.Input.Regular && j.streams.stdin.taken > 0 {
+		outside = "it has read a pipe or a terminal, whose bytes come when they do: give it a file for stdin"
+	}
+	if why := cmp.Or(outside, disturbance); why != "" {
+		j.notes.add("the seed may not repeat this run, since %s", why)
+	}
+	if j.exited.Status() != 0 {
+		j.notes.add("to repeat this run, give the same command with %s", options.Recipe())
+	}
+}

@@ -1,0 +1,191 @@
+/* Programs with races, and one without. Each that has a bug exits with 3 if that has shown. usage: seeded MODE ROUNDS */
+#include "../../../guest/base.h"
+
+#include <poll.h>
+#include <sys/auxv.h>
+#include <sys/epoll.h>
+#include <sys/file.h>
+#include <sys/random.h>
+#include <sys/time.h>
+#include <sys/timerfd.h>
+
+static long rounds;
+static volatile long counter;
+static volatile int locked, wants[2], turn;
+
+static void increment(int) { counter++; }
+
+/* As GCC's c11-atomic-exec-4.c does. */
+static void increment_and_yield(int) { counter++, sched_yield(); }
+
+static void test_then_set(int) {
+    while (locked) {}
+    locked = 1, counter++, locked = 0;
+}
+
+#define PETERSON(name, fence) \
+    static void name(int self) { \
+        wants[self] = 1, fence, turn = !self, fence; \
+        while (wants[!self] && turn != self) {} \
+        fence, counter++, fence, wants[self] = 0; \
+    }
+PETERSON(peterson, (void)0)
+PETERSON(fenced_peterson, __sync_synchronize())
+
+static void sound(int) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    static int spin;
+    static long added, swapped, by_mutex;
+    __atomic_fetch_add(&added, 1, __ATOMIC_RELAXED);
+    for (long old = swapped; !__atomic_compare_exchange_n(&swapped, &old, old + 1, 1, __ATOMIC_RELAXED, __ATOMIC_RELAXED);) {}
+    pthread_mutex_lock(&mutex), by_mutex++, pthread_mutex_unlock(&mutex);
+    while (__atomic_exchange_n(&spin, 1, __ATOMIC_ACQUIRE)) {}
+    if (++counter == 2 * rounds) CHECK(added == counter && swapped == counter && by_mutex == counter);
+    __atomic_store_n(&spin, 0, __ATOMIC_RELEASE);
+}
+
+static void (*body)(int);
+
+static void *repeat(void *self) {
+    for (long i = 0; i < rounds; i++) body((long)self);
+    return NULL;
+}
+
+static int race(void) {
+    pthread_t threads[2];
+    for (long i = 0; i < 2; i++) CHECK(!pthread_create(threads + i, NULL, repeat, (void *)i));
+    for (int i = 0; i < 2; i++) pthread_join(threads[i], NULL);
+    return counter == 2 * rounds ? 0 : 3;
+}
+
+static int race_of_processes(void) {
+    volatile long *shared = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    pid_t child = OK(fork());
+    for (long i = 0; i < rounds; i++) ++*shared;
+    if (!child) _exit(0);
+    OK(wait(NULL));
+    return *shared == 2 * rounds ? 0 : 3;
+}
+
+/* ---- A program whose output shows any difference between two runs ---- */
+
+static volatile unsigned long trail;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_cond_t changed = PTHREAD_COND_INITIALIZER;
+static int ends[2], epoll;
+
+__attribute__((noinline)) void mark(unsigned long value) { trail = trail * 1000003 + value; }
+
+static struct timespec after(clockid_t clock, long ns) {
+    struct timespec time;
+    OK(clock_gettime(clock, &time));
+    time.tv_sec += (time.tv_nsec + ns) / 1000000000, time.tv_nsec = (time.tv_nsec + ns) % 1000000000;
+    return time;
+}
+
+static void mark_signal(int signal) { mark(signal); }
+
+static void do_something(long self, unsigned long choice) {
+    char byte = self;
+    struct timespec time;
+    int fd, status;
+    switch (choice % 13) {
+    case 0: mark(usleep(choice % 300)); break;
+    case 1:
+        time = after(CLOCK_REALTIME, choice % 50000);
+        pthread_mutex_lock(&mutex), mark(pthread_cond_timedwait(&changed, &mutex, &time)), pthread_mutex_unlock(&mutex);
+        break;
+    case 2: pthread_cond_signal(&changed); break;
+    case 3: mark(write(ends[1], &byte, 1)); break;
+    case 4:
+        time = (struct timespec){0, choice % 90000};
+        mark(ppoll(&(struct pollfd){ends[0], POLLIN}, 1, &time, NULL)), mark(read(ends[0], &byte, 1)), mark(byte);
+        break;
+    case 5:
+        if (!(fd = OK(fork()))) _exit(trail & 127);
+        mark(TEMP_FAILURE_RETRY(waitpid(fd, &status, 0)) == fd), mark(status);
+        break;
+    case 6: /* a file that another kernel keeps, and its lock */
+        fd = OK(open("/tmp/seeded", O_RDWR | O_CREAT, 0600));
+        OK(TEMP_FAILURE_RETRY(flock(fd, LOCK_EX)));
+        mark(pread(fd, &status, 1, 0) >= 0), mark(pwrite(fd, &byte, 1, 0)), OK(flock(fd, LOCK_UN)), close(fd);
+        break;
+    case 7: mark(after(CLOCK_MONOTONIC, 0).tv_nsec), mark(after(CLOCK_PROCESS_CPUTIME_ID, 0).tv_nsec), mark(sched_getcpu()); break;
+    case 8: printf("%ld %lx\n", self, trail), fflush(stdout); break;
+    case 9: on_cpu(choice / 13 % 2); break;
+    case 10: {
+        struct epoll_event event = {};
+        unsigned long expiries = 0;
+        if (epoll_wait(epoll, &event, 1, 1) == 1) mark(read(event.data.fd, &expiries, sizeof expiries)), mark(expiries);
+        break;
+    }
+    default:
+        for (unsigned long i = choice % 3000; i > 0; i--) mark(self);
+    }
+}
+
+static void *wander(void *self) {
+    for (long i = 0; i < rounds; i++) {
+        unsigned long choice;
+        OK(getrandom(&choice, sizeof choice, 0));
+        do_something((long)self, choice);
+    }
+    return NULL;
+}
+
+static int medley(void) {
+    enum { THREADS = 4 };
+    pthread_t threads[THREADS];
+    int timer = OK(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK));
+    OK(pipe2(ends, O_NONBLOCK));
+    OK(epoll_ctl(epoll = OK(epoll_create1(0)), EPOLL_CTL_ADD, timer, &(struct epoll_event){EPOLLIN, {.fd = timer}}));
+    OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = mark_signal, .sa_flags = SA_RESTART}, NULL));
+    OK(sigaction(SIGPROF, &(struct sigaction){.sa_handler = mark_signal, .sa_flags = SA_RESTART}, NULL));
+    mark(*(unsigned long *)getauxval(AT_RANDOM)), mark((long)malloc(1 << 20)), mark(time(NULL));
+    for (long i = 0; i < THREADS; i++) CHECK(!pthread_create(threads + i, NULL, wander, (void *)i));
+    OK(timerfd_settime(timer, 0, &(struct itimerspec){{0, 700000}, {0, 700000}}, NULL));
+    OK(setitimer(ITIMER_REAL, &(struct itimerval){{0, 450}, {0, 450}}, NULL));
+    OK(setitimer(ITIMER_PROF, &(struct itimerval){{0, 200}, {0, 200}}, NULL));
+    for (int i = 0; i < THREADS; i++) pthread_join(threads[i], NULL);
+    printf("%lx\n", trail);
+    return 0;
+}
+
+/* ---- One thread waits for stdin while another computes ---- */
+
+static void *read_input(void *) {
+    char byte;
+    OK(read(0, &byte, 1));
+    turn = 1;
+    return NULL;
+}
+
+static int await_input(void) {
+    pthread_t reader;
+    CHECK(!pthread_create(&reader, NULL, read_input, NULL));
+    usleep(1000), puts("waiting"), fflush(stdout);
+    while (!turn) usleep(10000);
+    return 0;
+}
+
+/* ---- A signal from outside ---- */
+
+static void note_signal(int) { turn = 1; }
+
+static int await_signal(void) {
+    signal(SIGUSR1, note_signal), puts("waiting"), fflush(stdout);
+    while (!turn) usleep(10000);
+    return 0;
+}
+
+int main(int, char **argv) {
+    static const struct { const char *name; void (*body)(int); int (*whole)(void); } modes[] = {
+        {"increment", increment, race}, {"yield", increment_and_yield, race}, {"lock", test_then_set, race}, {"peterson", peterson, race},
+        {"fenced", fenced_peterson, race}, {"sound", sound, race}, {"processes", NULL, race_of_processes}, {"medley", NULL, medley},
+        {"input", NULL, await_input}, {"signal", NULL, await_signal},
+    };
+    rounds = atol(argv[2]);
+    for (size_t i = 0; i < sizeof modes / sizeof *modes; i++)
+        if (!strcmp(argv[1], modes[i].name)) return body = modes[i].body, modes[i].whole();
+    return 2;
+}
