@@ -16,6 +16,7 @@ type Role struct {
 	// Affinity is the one that it has asked for, and is shown. Its real one is its kernel.
 	Affinity node.Set
 
+	calls uint64
 	given chaos.Turn
 	turn  turn
 	// ready says that it waits for its cue, and cued that it has had it.
@@ -71,9 +72,9 @@ func (t *Thread) awaitCue() error {
 	return nil
 }
 
-// isStopped reports whether only another guest can let the thread go on, though it is in no call.
+// isStopped reports whether only another guest can let the thread go on: its tracer, or one that sends SIGCONT.
 func (t *Thread) isStopped() bool {
-	return t.Task.Busy() && !t.inCall() && (t.traceStop != nil && !t.traceStop.over || t.parked() && t.held())
+	return t.Task.Busy() && (t.traceStop != nil && !t.traceStop.over || t.parked() && t.held() && !t.inCall())
 }
 
 // Perform is Core.RunWithVectors for a thread that has a Role. It may stop before the budget is used up, or a little after.
@@ -96,6 +97,7 @@ func (t *Thread) Perform(budget uint64) (executed uint64, trap riscv.Trap) {
 	d.search.Ran(r.given, executed)
 	switch {
 	case trap.Cause == riscv.Ecall:
+		r.calls++
 		d.time.Advance(callTime)
 		t.Task.Node.Charge(1 << 10) // so that the kernel's clock, by which epoll orders events, tells any two calls apart
 		if t.Registers.X[abi.RegA7] == yieldCall {
@@ -197,5 +199,5 @@ func (t *Thread) cost() Cost {
 	if t.Role == nil {
 		return t.Context.cost()
 	}
-	return Cost{User: t.Ticks, Events: Events{Reads: t.charged.Reads, Writes: t.charged.Writes}}
+	return Cost{User: t.Ticks, System: t.Role.calls * callTime, Events: Events{Reads: t.charged.Reads, Writes: t.charged.Writes}}
 }

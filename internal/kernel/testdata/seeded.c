@@ -112,7 +112,7 @@ static void do_something(long self, unsigned long choice) {
         break;
     case 7: mark(after(CLOCK_MONOTONIC, 0).tv_nsec), mark(after(CLOCK_PROCESS_CPUTIME_ID, 0).tv_nsec), mark(sched_getcpu()); break;
     case 8: printf("%ld %lx\n", self, trail), fflush(stdout); break;
-    case 9: on_cpu(choice / 13 % 2); break;
+    case 9: mark(sched_setaffinity(0, sizeof(long), (cpu_set_t *)&(long){1})); break;
     case 10: {
         struct epoll_event event = {};
         unsigned long expiries = 0;
@@ -151,6 +151,8 @@ static int medley(void) {
     return 0;
 }
 
+static int failing_medley(void) { return !medley(); }
+
 /* ---- One thread waits for stdin while another computes ---- */
 
 static void *read_input(void *) {
@@ -182,7 +184,7 @@ int main(int, char **argv) {
     static const struct { const char *name; void (*body)(int); int (*whole)(void); } modes[] = {
         {"increment", increment, race}, {"yield", increment_and_yield, race}, {"lock", test_then_set, race}, {"peterson", peterson, race},
         {"fenced", fenced_peterson, race}, {"sound", sound, race}, {"processes", NULL, race_of_processes}, {"medley", NULL, medley},
-        {"input", NULL, await_input}, {"signal", NULL, await_signal},
+        {"failing", NULL, failing_medley}, {"input", NULL, await_input}, {"signal", NULL, await_signal},
     };
     rounds = atol(argv[2]);
     for (size_t i = 0; i < sizeof modes / sizeof *modes; i++)

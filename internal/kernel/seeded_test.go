@@ -1,0 +1,159 @@
+package kernel_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/kernel"
+	"rookery/internal/kernel/chaos"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/machine"
+	"rookery/internal/replication/sim"
+	"rookery/internal/riscv"
+	"rookery/internal/riscv/jit"
+)
+
+// A seededRun is all that the user of a job with a seed gets.
+type seededRun struct {
+	output, notes string
+	status        int
+	instructions  uint64
+}
+
+// runSeeded calls onOutput, unless that is nil, with the job's first output.
+func runSeeded(chip *sim.Chip, anchor int, options chaos.Options, args string, onOutput func(*sim.Client)) (run seededRun, _ error) {
+	client, err := chip.Attach(anchor, sim.AnyInstance)
+	if err != nil {
+		return run, err
+	}
+	tell(client, message.Start{Args: append([]string{"/guest"}, strings.Fields(args)...), Chaos: &options, Count: true})
+	for {
+		m, err := hear(client)
+		if err != nil {
+			return run, fmt.Errorf("%w; the guest had printed %q", err, run.output)
+		}
+		switch m := m.(type) {
+		case message.Data:
+			if run.output == "" && onOutput != nil {
+				onOutput(client)
+			}
+			run.output += string(m.Bytes)
+		case message.Refused:
+			return run, errors.New(m.Reason)
+		case message.Exited:
+			run.status = m.Status()
+		case message.Done:
+			run.notes, run.instructions = strings.Join(m.Notes, "\n"), m.Counters.Instructions
+			return run, client.Close()
+		}
+	}
+}
+
+// runSeededAlone is on a chip of one kernel, which nothing disturbs.
+func runSeededAlone(guest *program, options chaos.Options, args string, onOutput func(*sim.Client)) (seededRun, error) {
+	chip := sim.New(sim.Options{Kernels: 1, Factory: guest.factory(1, 0)})
+	defer chip.Close()
+	return runSeeded(chip, 0, options, args, onOutput)
+}
+
+// The medley sleeps, polls, forks, takes timers' signals and a lock that another kernel keeps, and prints a hash of the order of all that.
+func TestASeedGivesOneRunWhateverTheChipDoes(t *testing.T) {
+	t.Parallel()
+	const args = "medley 40"
+	guest, translator := compile(t, "testdata/seeded.c"), jit.New("")
+	eachSeed(t, 2, func(seed uint64) error {
+		options, kernels := chaos.Options{Seed: seed, Weak: seed%2 == 0}, 3+int(seed%3)
+		want, err := runSeededAlone(guest, options, args, nil)
+		if err != nil || want.status != 0 || want.notes != "" {
+			return fmt.Errorf("alone, it gave %+v, %v", want, err)
+		}
+		config, random := guest.config(kernels, int(seed%2)*2000), rand.New(rand.NewPCG(seed, 0))
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
+			engine := []riscv.Engine{nil, translator}[random.IntN(2)]
+			return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Engine: engine}, send)
+		}})
+		defer chip.Close()
+		finishNeighbour, err := startExpecting(chip, "", "sound", "20000")
+		if err != nil {
+			return err
+		}
+		chip.Chaos(time.Second)
+		return finishCleanly(chip, kernels, func() error {
+			got, err := runSeeded(chip, int(seed/3)%kernels, options, args, nil)
+			if err == nil && got != want {
+				err = fmt.Errorf("alone it gave\n%+v\nand beside another job, through faults,\n%+v", want, got)
+			}
+			return errors.Join(err, finishNeighbour())
+		}, channelsLeft)
+	})
+}
+
+func TestSeedsFindRacesAndNothingElse(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/seeded.c")
+	const seeds = 20
+	for _, c := range []struct {
+		args        string
+		weak        bool
+		least, most int
+	}{
+		{"increment 3000", false, 18, seeds}, {"lock 3000", false, 18, seeds}, {"processes 3000", false, 18, seeds}, {"peterson 1000", true, 18, seeds},
+		{"peterson 1000", false, 0, 0}, {"fenced 300", true, 0, 0}, {"sound 300", false, 0, 0}, {"sound 100", true, 0, 0},
+	} {
+		t.Run(fmt.Sprintf("%s weak=%t", c.args, c.weak), func(t *testing.T) {
+			t.Parallel()
+			found, lengths := 0, map[uint64]bool{}
+			for seed := range uint64(seeds) {
+				options := chaos.Options{Seed: seed, Weak: c.weak}
+				run, err := runSeededAlone(guest, options, c.args, nil)
+				if lengths[run.instructions] = true; run.status == 3 && strings.Contains(run.notes, options.Recipe()) {
+					found++
+				} else if err != nil || run.status != 0 || run.notes != "" {
+					t.Fatalf("seed %d gave %+v, %v", seed, run, err)
+				}
+			}
+			if found < c.least || found > c.most || c.most == 0 && len(lengths) < seeds/2 {
+				t.Errorf("%d seeds of %d failed, and not %d to %d. Their runs had %d different lengths", found, seeds, c.least, c.most, len(lengths))
+			}
+		})
+	}
+}
+
+func TestWeakMemoryShowsWhatRVWMOAllows(t *testing.T) {
+	t.Parallel()
+	// All the other shapes are forbidden but for LB, which is allowed and never given.
+	const allowed = "SB SB+fence.tsos SB+acquire+release MP MP+po+fence MP+po+addr MP+fence+po MP+fence+ctrl MP+amo+aq MP+rl+lr 2+2W "
+	guest := compile(t, "testdata/litmus.c")
+	for name, c := range map[string]struct {
+		args, want string
+		weak       bool
+	}{"threads": {"400", allowed, true}, "processes": {"400 apart", allowed, true}, "sequential consistency": {"100", "", false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if run, err := runSeededAlone(guest, chaos.Options{Seed: 1, Weak: c.weak}, c.args, nil); err != nil || run.status != 0 || run.output != c.want {
+				t.Errorf("it gave %+v, %v, and not the weak outcomes of %q", run, err, c.want)
+			}
+		})
+	}
+}
+
+func TestAJobSaysWhatItsSeedDidNotChoose(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/seeded.c")
+	for args, c := range map[string]struct {
+		send any
+		want string
+	}{
+		"input 0":  {message.Data{Stream: message.Stdin, Bytes: []byte("x")}, "it has read a pipe or a terminal"},
+		"signal 0": {message.Signal{Number: 10}, "a signal came from outside"},
+	} {
+		run, err := runSeededAlone(guest, chaos.Options{}, args, func(client *sim.Client) { tell(client, c.send) })
+		if err != nil || run.status != 0 || !strings.Contains(run.notes, "may not repeat this run, since "+c.want) {
+			t.Errorf("%s gave %+v, %v", args, run, err)
+		}
+	}
+}

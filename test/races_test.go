@@ -1,0 +1,101 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const seededSource = "../internal/kernel/testdata/seeded.c"
+
+// A turn's length is drawn from the log's randomness. Each of these has some hundreds of turns, of which one in ten or more ends
+// within its race, so the chance that a run passes is far below one in a billion.
+func TestRacesShowUnderTheEmulator(t *testing.T) {
+	t.Parallel()
+	script := `for mode in increment yield lock processes sound; do $Q ` + compile(t, crossCompiler, seededSource) + ` $mode 200000; echo $mode $?; done`
+	if got, want := emulate(t, upWith(t, rookery(t), "--kernels", "3"), "rookery-riscv64", script), "increment 3\nyield 3\nlock 3\nprocesses 3\nsound 0\n"; got != want {
+		t.Errorf("it printed %q, and not %q", got, want)
+	}
+}
+
+func TestOneSeedGivesOneRun(t *testing.T) {
+	t.Parallel()
+	program, chip := compile(t, crossCompiler, seededSource), upWith(t, rookery(t), "--kernels", "3")
+	medley := func(flags ...string) *exec.Cmd {
+		return on(t, chip, "exec", append(flags, program, "medley", "300")...)
+	}
+	want := run(t, medley("--chaos", "7"))
+	same := func(t *testing.T, got string) {
+		if t.Helper(); got != want {
+			t.Errorf("the seed gave\n%s\nand before that\n%s", got, want)
+		}
+	}
+	t.Run("and another seed another", func(t *testing.T) {
+		if run(t, medley("--chaos", "8")) == want {
+			t.Error("seeds 7 and 8 gave the same")
+		}
+	})
+	t.Run("by the variable, on each kernel", func(t *testing.T) {
+		for _, via := range []string{"0", "1", "2"} {
+			cmd := medley("--via", via)
+			cmd.Env = append(cmd.Environ(), "ROOKERY_CHAOS=7")
+			same(t, run(t, cmd))
+		}
+	})
+	t.Run("on another chip, with its calls shown", func(t *testing.T) {
+		same(t, run(t, rookery(t).Command(within(t, 1), "run", "--kernels", "5", "--chaos", "7", "--strace-file", os.DevNull, program, "medley", "300")))
+	})
+	t.Run("under gdb", func(t *testing.T) {
+		cmd, output := medley("--chaos", "7", "--gdb", "0"), new(strings.Builder)
+		cmd.Stdout = output
+		debugCommand(t, cmd, 0, `(?s)Breakpoint 1.*Old value.*exited normally`,
+			"break mark", "ignore 1 300", "continue", "stepi 40", "info threads", "thread apply all backtrace 1", "delete",
+			"watch *(long *)&trail", "continue", "continue", "delete", "tbreak getrandom", "continue", "stepi 100", "continue")
+		same(t, output.String())
+	})
+	t.Run("through a kill", func(t *testing.T) {
+		job := begin(t, medley("--chaos", "7"))
+		job.await(want[:strings.Index(want, "\n")])
+		for _, instance := range []string{"0", "1"} {
+			run(t, on(t, chip, "fault", "kill", instance))
+			awaitWhole(t, chip)
+		}
+		job.ends(0)
+		same(t, job.stdout.String())
+	})
+}
+
+func TestAFailedRunSaysHowToRepeatIt(t *testing.T) {
+	t.Parallel()
+	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, seededSource)
+	script := `$Q -memory-model rvwmo ` + program + ` failing 30 >first 2>said; echo $?; cat said
+		env $(grep -o 'ROOKERY_[A-Z_]*=[a-z0-9]*' said) $Q ` + program + ` failing 30 2>/dev/null | cmp - first
+		$Q $(grep -o -- '--[a-z-]* [a-z0-9]*' said) ` + program + ` failing 30 2>/dev/null | cmp - first
+		ROOKERY_CHAOS= ROOKERY_MEMORY_MODEL= $Q $P/static exit 4; echo $?
+		echo typed | $Q -chaos 1 $P/static read 0 >/dev/null`
+	want := regexp.MustCompile(`^1\nrookery: to repeat this run, give the same command with --chaos \d+ --memory-model rvwmo, or with ROOKERY_CHAOS=\d+ ROOKERY_MEMORY_MODEL=rvwmo\n` +
+		`4\nrookery: the seed may not repeat this run, since it has read a pipe.*\n$`)
+	if got := emulate(t, chip, "rookery-riscv64", script); !want.MatchString(got) {
+		t.Errorf("it printed %q", got)
+	}
+}
+
+func TestBadSeedsAndModelsAreRefused(t *testing.T) {
+	t.Parallel()
+	for command, want := range map[string]string{
+		"rookery run --chaos -1":                       `a seed is "random", or a whole number`,
+		"rookery run --chaos ''":                       `a seed is "random", or a whole number`,
+		"$Q -chaos 18446744073709551616":               `a seed is "random", or a whole number`,
+		"ROOKERY_CHAOS=yes $Q":                         `ROOKERY_CHAOS=yes: a seed is`,
+		"ROOKERY_CHAOS=1.5 rookery run":                `ROOKERY_CHAOS=1.5: a seed is`,
+		"rookery run --memory-model tso":               `is "sc", for sequential consistency, or "rvwmo"`,
+		"ROOKERY_MEMORY_MODEL=weak $Q":                 `ROOKERY_MEMORY_MODEL=weak: the memory model is`,
+		"rookery run --kernels 3 --chaos 1 --report r": "has no report, trace or profile",
+	} {
+		if got := emulate(t, nil, "rookery-riscv64", command+" $P/static exit 0; echo $?"); !strings.Contains(got, want) || !strings.HasSuffix(got, "\n125\n") {
+			t.Errorf("%s printed %q, and not %q", command, got, want)
+		}
+	}
+}
