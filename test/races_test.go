@@ -56,14 +56,13 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 		same(t, output.String())
 	})
 	t.Run("through a kill", func(t *testing.T) {
-		job := begin(t, medley("--chaos", "7"))
-		job.await(want[:strings.Index(want, "\n")])
-		for _, instance := range []string{"0", "1"} {
-			run(t, on(t, chip, "fault", "kill", instance))
-			awaitWhole(t, chip)
+		long := func() *exec.Cmd { return on(t, chip, "exec", "--chaos", "7", program, "medley", "3000") }
+		undisturbed, job := run(t, long()), begin(t, long())
+		job.await("\n")
+		run(t, on(t, chip, "fault", "kill", "0")) // which runs the one big core
+		if job.ends(0); job.stdout.String() != undisturbed || strings.Contains(job.stderr.String(), "may not repeat") {
+			t.Errorf("the seed gave another run, and said %q", job.stderr.String())
 		}
-		job.ends(0)
-		same(t, job.stdout.String())
 	})
 }
 

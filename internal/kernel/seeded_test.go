@@ -131,7 +131,7 @@ func TestWeakMemoryShowsWhatRVWMOAllows(t *testing.T) {
 	for name, c := range map[string]struct {
 		args, want string
 		weak       bool
-	}{"threads": {"400", allowed, true}, "processes": {"400 apart", allowed, true}, "sequential consistency": {"100", "", false}} {
+	}{"threads": {"1500", allowed, true}, "processes": {"1500 apart", allowed, true}, "sequential consistency": {"100", "", false}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if run, err := runSeededAlone(guest, chaos.Options{Seed: 1, Weak: c.weak}, c.args, nil); err != nil || run.status != 0 || run.output != c.want {

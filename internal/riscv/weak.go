@@ -8,6 +8,7 @@ import (
 
 // WeakMemory has Step tell a model of each access, and use the values that it gives. The instructions are executed as ever.
 // One that traps tells it nothing. An access that the model cannot follow, such as a vector's, is a fence on every hart.
+// A store may end in a Pause, where the model wants another thread to run.
 type WeakMemory struct {
 	Model  *rvwmo.Memory
 	Thread *WeakThread
@@ -77,7 +78,7 @@ func decodeFence(word uint32) rvwmo.Fence {
 
 // access executes in, which is plain or the short form of that.
 func (w *WeakMemory) access(s *space, r *Registers, in, plain Inst, word uint32) Trap {
-	const acquire, release = 1 << 26, 1 << 25
+	const acquire, release, stackPointer = 1 << 26, 1 << 25, 2
 	t, op := w.Thread, plain.Op
 	addr, size, stores := r.X[in.Rs1]+uint64(in.Imm), op.Size(), op.IsStore() || op == FSH
 	if op.IsAtomic() {
@@ -109,7 +110,11 @@ func (w *WeakMemory) access(s *space, r *Registers, in, plain Inst, word uint32)
 		if a.After = t.sources(in); op >= FSW {
 			a.After = max(a.After, t.others)
 		}
-		binary.LittleEndian.PutUint64(bytes, w.Model.Store(&t.Hart, a, left))
+		a.OnStack = in.Rs1 == stackPointer
+		last, show := w.Model.Store(&t.Hart, a, left)
+		if binary.LittleEndian.PutUint64(bytes, last); show {
+			return Trap{Cause: Pause}
+		}
 	default:
 		value, at := w.Model.Load(&t.Hart, a)
 		r.setLoaded(plain, value&a.Mask>>shift)

@@ -99,8 +99,9 @@ static const struct shape {
 static long rounds, count, *arrivals;
 
 static void meet(long times) {
-    __atomic_fetch_add(arrivals, 1, __ATOMIC_SEQ_CST);
-    while (__atomic_load_n(arrivals, __ATOMIC_ACQUIRE) < times * count) asm volatile(".word 0x0100000f"); /* pause */
+    asm volatile("amoadd.d.rl x0, %1, (%0)" : : "r"(arrivals), "r"(1) : "memory");
+    while (*(volatile long *)arrivals < times * count) asm volatile(".word 0x0100000f"); /* pause */
+    asm volatile("fence r,rw" ::: "memory");
 }
 
 static void *play(void *self) {

@@ -42,16 +42,20 @@ type Access struct {
 	Found uint64
 	// After is the latest place of a load that its address, or the value that it stores, came from.
 	After Time
+	// OnStack says that no other hart is likely to look.
+	OnStack bool
 }
 
 // A Hart is what the model keeps of one thread.
 type Hart struct {
 	// ID tells it from the others.
 	ID uint32
-	// floor is the earliest place for its next load, and lastLoad the latest of those so far.
-	floor, lastLoad Time
+	// floor is the earliest place for its next load, and the others are the latest of its loads and its stores so far.
+	floor, lastLoad, lastStore Time
 	// ahead has its stores that may be placed in the future.
 	ahead []placed
+	// overtakable is the latest place of those that are not OnStack.
+	overtakable Time
 }
 
 func (h *Hart) bit() uint64 { return 1 << (h.ID % 64) }
@@ -101,6 +105,8 @@ type Memory struct {
 	words        map[Word]*history
 	// expiring has when each store will be out of every load's reach.
 	expiring []placed
+	// shownAt is when Store last asked for another hart.
+	shownAt Time
 }
 
 // New returns a model whose choices follow from a seed.
@@ -183,7 +189,10 @@ func (m *Memory) loadFrom(w *history, h *Hart, at Time) (value uint64, _ Time) {
 
 // Store takes in a plain store, which would leave the word with a value. It returns what real memory is to have: another hart's store
 // that was executed before it may be placed after it.
-func (m *Memory) Store(h *Hart, a Access, value uint64) uint64 {
+//
+// show asks that another hart run next, since the store has overtaken an earlier one. A fence mostly follows too soon for a turn to end there by chance.
+func (m *Memory) Store(h *Hart, a Access, value uint64) (last uint64, show bool) {
+	const leastGap = reach / 8
 	w, at := m.begin(a), m.now
 	if m.dice.OneIn(2) {
 		at += Time(m.dice.Below(reach))
@@ -196,10 +205,17 @@ func (m *Memory) Store(h *Hart, a Access, value uint64) uint64 {
 	for len(h.ahead) > 0 && h.ahead[0].at <= m.now {
 		h.ahead = h.ahead[1:]
 	}
-	if at > m.now {
+	if h.lastStore = max(h.lastStore, at); at > m.now {
 		h.ahead = append(h.ahead, placed{a.Word, at})
 	}
-	return m.add(w, a, store{hart: h.ID, mask: a.Mask, value: value, at: at, after: a.After})
+	if !a.OnStack {
+		show = at == m.now && h.overtakable > m.now && m.now >= m.shownAt+leastGap && m.dice.OneIn(2)
+		h.overtakable = max(h.overtakable, at)
+	}
+	if show {
+		m.shownAt = m.now
+	}
+	return m.add(w, a, store{hart: h.ID, mask: a.Mask, value: value, at: at, after: a.After}), show
 }
 
 func (m *Memory) add(w *history, a Access, s store) (last uint64) {
@@ -235,6 +251,7 @@ func (m *Memory) Update(h *Hart, a Access, op Atomic, value uint64) Time {
 		}
 	}
 	if op.Stores {
+		h.lastStore = max(h.lastStore, m.now)
 		m.add(w, a, store{hart: h.ID, mask: a.Mask, value: value, at: m.now, after: m.now})
 	}
 	if h.lastLoad = m.now; op.Acquires {
@@ -252,8 +269,9 @@ func (m *Memory) Fence(h *Hart, f Fence) {
 		m.placeStores(h)
 	}
 	if f.StoreLoad {
-		h.floor = m.now
-	} else if f.LoadLoad {
+		h.floor = max(h.floor, h.lastStore)
+	}
+	if f.LoadLoad {
 		h.floor = max(h.floor, h.lastLoad)
 	}
 }
@@ -265,5 +283,5 @@ func (m *Memory) placeStores(h *Hart) {
 			w.placeNow(w.throughLastOf(h), m.now)
 		}
 	}
-	h.ahead = h.ahead[:0]
+	h.ahead, h.overtakable, h.lastStore = h.ahead[:0], 0, min(h.lastStore, m.now)
 }

@@ -22,8 +22,9 @@ long cells[32]; /* the locations, and from 16 on the registers that are asked fo
 static long rounds, arrived, seen[4096][32], states;
 static struct test *test;
 static void meet(long until) {
-    __atomic_fetch_add(&arrived, 1, __ATOMIC_SEQ_CST);
-    while (__atomic_load_n(&arrived, __ATOMIC_ACQUIRE) < until * test->threads) asm volatile(".word 0x0100000f");
+    asm volatile("amoadd.d.rl x0, %1, (%0)" : : "r"(&arrived), "r"(1) : "memory");
+    while (*(volatile long *)&arrived < until * test->threads) asm volatile(".word 0x0100000f");
+    asm volatile("fence r,rw" ::: "memory");
 }
 static void *hart(void *self) {
     for (long i = 0; i < rounds; i++) {
