@@ -105,7 +105,9 @@ func (w *WeakMemory) access(s *space, r *Registers, in, plain Inst, word uint32)
 	switch left := binary.LittleEndian.Uint64(bytes); {
 	case op.IsAtomic():
 		kind := rvwmo.Atomic{Stores: op != LR && (op != SC || reserved), Acquires: word&acquire != 0, Releases: word&release != 0}
-		t.set(plain, w.Model.Update(&t.Hart, a, kind, left))
+		if t.set(plain, w.Model.Update(&t.Hart, a, kind, left)); op == LR && w.Model.LosesReservation() {
+			r.Reservation = 0
+		}
 	case stores:
 		if a.After = t.sources(in); op >= FSW {
 			a.After = max(a.After, t.others)

@@ -46,7 +46,7 @@ func loadAt(t *testing.T, file []byte) (entry uint64, _ error) {
 		return 0, err
 	}
 	result := &loaded{space: vm.NewSpace(n)}
-	if err = l.build(n, result, layout, layout, &Attributes{Limits: firstLimits()}); err == nil {
+	if err = l.build(n.NewTask(), result, layout, layout, &Attributes{Limits: firstLimits()}); err == nil {
 		memory := vm.NewAccessor(result.space, task)
 		for _, s := range layout.segments {
 			for _, addr := range []uint64{s.addr, s.addr + s.fileSize, s.addr + s.size - 1} {

@@ -49,6 +49,7 @@ THREAD(load_then_store_xy, LOAD(a, x) STORE(one, y))
 THREAD(load_then_store_yx, LOAD(a, y) STORE(one, x))
 THREAD(low_half, "sw %[one], (%[x]); lw %[a], (%[x]);")
 THREAD(high_half, "sw %[one], 4(%[x]); lw %[a], 4(%[x]);")
+THREAD(try_once, "lr.d t0, (%[x]); sc.d %[a], %[one], (%[x]);")
 THREAD(add_x, "amoadd.d %[a], %[one], (%[x]);")
 
 #define A(thread) shared->results[thread][0]
@@ -61,6 +62,7 @@ OUTCOME(both_stale, A(1) && !B(1) && A(2) && !B(2))
 OUTCOME(passed_on_stale, A(1) && !B(1) && A(2))
 OUTCOME(both_first, shared->x == 2 && shared->y == 2)
 OUTCOME(half_lost, !A(0) || !A(1) || shared->x != 0x100000001)
+OUTCOME(sc_lied, A(0) == shared->x)
 OUTCOME(sum_lost, shared->x != 2)
 
 static const struct shape {
@@ -93,6 +95,7 @@ static const struct shape {
     {"2+2W+fences", both_first, {write_xy_fenced, write_yx_fenced}},
     {"LB", both_saw, {load_then_store_xy, load_then_store_yx}},
     {"halves", half_lost, {low_half, high_half}},
+    {"sc", sc_lied, {try_once, write_y}},
     {"sum", sum_lost, {add_x, add_x}},
 }, *shape;
 

@@ -260,6 +260,9 @@ func (m *Memory) Update(h *Hart, a Access, op Atomic, value uint64) Time {
 	return m.now
 }
 
+// LosesReservation follows an LR, and reports whether its SC is to fail for no reason, as it may.
+func (m *Memory) LosesReservation() bool { return m.dice.OneIn(8) }
+
 // A Fence says which accesses it keeps in order. Loads are always in order before stores.
 type Fence struct{ LoadLoad, StoreStore, StoreLoad bool }
 
