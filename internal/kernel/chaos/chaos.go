@@ -56,7 +56,7 @@ type Jostler struct {
 
 const (
 	// A thread earns a turn in every jostleCost instructions. Its turns are twice as long for each turnsPerScale that it owes.
-	jostleScale   = 17
+	jostleScale   = 19
 	jostleCost    = 1 << (jostleScale - 1)
 	turnsPerScale = 32
 	leastScale    = 5
@@ -77,8 +77,10 @@ type Search struct {
 	dice  dice.Dice
 	weak  bool
 	phase phase
-	// contested counts the instructions of turns for which there was a choice, and cost what else those took, in instructions of translated code.
-	contested, cost uint64
+	// These count the instructions of turns for which there was a choice, and how many of those the job has ended itself.
+	contested, calls uint64
+	// cost is what the search has added, in instructions of translated code.
+	cost uint64
 }
 
 type phase struct {
@@ -91,11 +93,11 @@ type phase struct {
 }
 
 const (
-	switchCost, stepCost, weakStepCost = 3000, 40, 150
-	// grace is what a job may cost before it has run at all: about a twentieth of a second, or ten times that with weak memory.
-	grace, weakGrace = 150e6, 1500e6
+	switchCost, stepCost, weakStepCost = 12_000, 60, 200
+	// grace is what a job may cost before it has run at all: about a tenth of a second, or ten times that with weak memory.
+	grace, weakGrace = 300e6, 3000e6
 	// A turn is below 1<<firstScale at first, 1<<mostScale later, and 1<<calmScale while the search has cost too much.
-	firstScale, mostScale, calmScale = 7, 15, 17
+	firstScale, mostScale, calmScale = 7, 15, 18
 	// weakScale is about as far as the memory model reaches.
 	weakScale = 8
 	// loneTurn only bounds how late a thread that runs alone notices its CPU timers, or another that was woken from outside.
@@ -135,19 +137,23 @@ func (s *Search) Next(ready []uint32, last uint32, ending Ending) (uint32, Turn)
 	if ending == Called && !s.dice.OneIn(p.callsPerSwitch) && slices.Contains(ready, last) {
 		next = last
 	}
-	turn := turnBelow(&s.dice, p.scale, p.stepScale)
-	if s.cost += switchCost; s.weak {
-		s.cost += turn.Steps * weakStepCost
+	if ending == Expired {
+		s.cost += switchCost
 	} else {
-		s.cost += turn.Steps * stepCost
+		s.calls++
 	}
-	return next, turn
+	return next, turnBelow(&s.dice, p.scale, p.stepScale)
 }
 
-// Ran counts the instructions of a turn.
-func (s *Search) Ran(turn Turn, executed uint64) {
+// Ran counts some instructions of a turn, which were stepped through or not.
+func (s *Search) Ran(turn Turn, executed uint64, stepped bool) {
 	if turn.Steps > 0 {
 		s.contested += executed
+	}
+	if stepped && s.weak {
+		s.cost += executed * weakStepCost
+	} else if stepped {
+		s.cost += executed * stepCost
 	}
 }
 
@@ -166,7 +172,7 @@ func (s *Search) beginPhase(ready []uint32) {
 	if s.weak && !d.OneIn(8) {
 		longest, p.stepScale = min(longest, weakScale), weakScale
 	}
-	if p.scale = shortest + int(d.Below(uint64(longest-shortest+1))); s.cost > allowed+s.contested/2 {
+	if p.scale = shortest + int(d.Below(uint64(longest-shortest+1))); s.cost > allowed+(s.contested+s.calls*switchCost)/2 {
 		p.scale, p.stepScale = calmScale, usualStepScale
 	}
 	s.phase = p

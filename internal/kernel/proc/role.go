@@ -86,6 +86,7 @@ func (t *Thread) Perform(budget uint64) (executed uint64, trap riscv.Trap) {
 		t.Attention = true
 		return 0, riscv.Trap{Cause: riscv.Budget}
 	}
+	stepped := !r.turn.running
 	if r.turn.isOver() {
 		t.Task.Node.Ticks++
 	} else if d.memory != nil {
@@ -94,7 +95,7 @@ func (t *Thread) Perform(budget uint64) (executed uint64, trap riscv.Trap) {
 		executed, trap = r.turn.run(t, budget, nil)
 	}
 	d.time.Advance(int64(executed))
-	d.search.Ran(r.given, executed)
+	d.search.Ran(r.given, executed, stepped)
 	switch {
 	case trap.Cause == riscv.Ecall:
 		r.calls++

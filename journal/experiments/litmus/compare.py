@@ -111,6 +111,7 @@ def translate(number, text, allowed):
     return '\n'.join(out), places, cells
 
 verdicts, tests, skipped, assembler = read_verdicts(), [], collections.Counter(), ['.option norelax\n.data\n.balign 8\n.globl tests\ntests:\n.text']
+verdicts.pop('PPOCA')  # it is of another version: there a load of the hart's own store, which no branch skips, can give 0
 for path in sorted((suite / 'tests/non-mixed-size').rglob('*.litmus')):
     text = path.read_text()
     name = text.split()[1]
