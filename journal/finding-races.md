@@ -18,9 +18,11 @@ A turn's steps are taken whatever the kernel's budget. So no window can end betw
 A thread with a rival in the queue hands it the rest of its slice. To requeue it instead would give the job 32 instructions for each slice of another job's.
 Turns are paid from a leaky bucket: they begin below 32 instructions and double after each 32, so a thread makes some 450 switches before it settles at one in 260,000. Time alone on the core fills the bucket again.
 - Turns that grow with the time since a thread woke were rejected on paper: a program that sleeps on a mutex every 2,000 instructions would pay 30 switches each time.
-- The first bucket earned a turn in 65,000 instructions. Six threads that compute on three kernels took 1.19 to 1.25 times as long as before. COSTS
+- The first bucket earned a turn in 65,000 instructions. Six threads that compute on three kernels took 1.19 to 1.25 times as long as before. With one in 260,000 they took 1.02, 1.05 and 1.24 times as long.
 - New threads are not held in the nursery. With two short threads, the first would end before the second began.
 - `run` and `exec` do not jostle, so builds and the typical day pay two tests of a flag for each run of the core.
+
+These were counted before the guests had a barrier at their start, which can only help.
 
 | runs of 20 that found it | qemu-user 7.2 | before | now | `--chaos` | and `rvwmo` |
 |---|---|---|---|---|---|
@@ -46,7 +48,7 @@ Turns are paid from a leaky bucket: they begin below 32 instructions and double 
 - **Restarts** for the kernel's own reasons would count the `ecall` twice, so the call begins again without it.
 - **gdb.** A halt interrupts calls, and a futex's sleeper would lose its place, so under a seed it does not. gdb steps one thread by a breakpoint at the next instruction, so that is taken before a turn ends.
 - **No dice are thrown while one thread can run,** and the clock is rounded up at the first `clone`. So a longer path or another variable changes nothing. For the same reason such a job gets no terminal: glibc would buffer its output otherwise.
-- **The first estimate of a switch was wrong:** 3,000 instructions' time, where it is about 12,000 with the caches that it empties. Six threads took 5.0 to 6.0 s where qemu-user used 1.2 to 1.8 s of CPU.
+- **The first estimate of a switch was wrong:** 3,000 instructions' time, where it is about 12,000 with the caches that it empties. Six threads took 5.0 to 6.0 s where qemu-user used 1.2 to 1.8 s of CPU. Now they take 2.9 to 4.7 s, and 2.9 to 6.5 with RVWMO.
   To charge for the switches that a job makes itself, by calls, left a program that yields with no budget for good.
 
 Each Linux case of twelve files of `guest/tests`, 266 in all, was run twice with one seed, and the counts of instructions compared. One differed, and said why: it sleeps on a CPU clock.
@@ -68,6 +70,6 @@ That found two hangs, both mended: a tracee that stops within `clone` passed for
     rookery up --state chip --kernels 16 --durability crash
     ROOKERY_STATE=chip journal/experiments/litmus/compare.py rookery path/to/litmus-tests-riscv work
 
-LITMUS
+Of 6,833 tests, in 400 rounds each, none gave a forbidden state. 51,870 of 76,656 allowed states appeared, and all of them in 2,894 tests. SB, MP, S, R and 2+2W show their weak states, and LB does not.
 `PPOCA` is left out: its verdict is of another version, in which a load of the hart's own store can give 0. The mixed-size tests have no verdicts of herd's, and were not run.
 `lw.aq` and `sw.rl` are run as atomic operations, which order more. The states that never appear need load buffering, or an atomic operation out of order, or are too rare for 400 rounds.

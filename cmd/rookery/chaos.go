@@ -29,7 +29,7 @@ const (
 // add is for run and exec.
 //
 // Both are off because the job then has one core, clocks of its own and random bytes that follow from the seed, and threads that
-// compete take up to twice as long. Turn them on to look for a race, or to repeat one. See journal/finding-races.md.
+// compete take about twice as long. Turn them on to look for a race, or to repeat one. See journal/finding-races.md.
 func (f *chaosFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Func("chaos", seedHelp+" (default: $"+chaos.SeedVariable+")", f.setSeed)
 	cmd.Flags().Func("memory-model", modelHelp+" (default: $"+chaos.ModelVariable+")", f.setModel)

@@ -11,6 +11,7 @@ import (
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/chaos"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 	"rookery/internal/replication/sim"
 	"rookery/internal/riscv"
@@ -25,12 +26,17 @@ type seededRun struct {
 }
 
 // runSeeded calls onOutput, unless that is nil, with the job's first output.
-func runSeeded(chip *sim.Chip, anchor int, options chaos.Options, args string, onOutput func(*sim.Client)) (run seededRun, _ error) {
+func runSeeded(chip *sim.Chip, anchor int, options chaos.Options, args string, onOutput func(*sim.Client)) (seededRun, error) {
+	return runCounted(chip, anchor, message.Start{Chaos: &options}, args, onOutput)
+}
+
+func runCounted(chip *sim.Chip, anchor int, job message.Start, args string, onOutput func(*sim.Client)) (run seededRun, _ error) {
 	client, err := chip.Attach(anchor, sim.AnyInstance)
 	if err != nil {
 		return run, err
 	}
-	tell(client, message.Start{Args: append([]string{"/guest"}, strings.Fields(args)...), Chaos: &options, Count: true})
+	job.Args, job.Count = append([]string{"/guest"}, strings.Fields(args)...), true
+	tell(client, job)
 	for {
 		m, err := hear(client)
 		if err != nil {
@@ -60,6 +66,35 @@ func runSeededAlone(guest *program, options chaos.Options, args string, onOutput
 	return runSeeded(chip, 0, options, args, onOutput)
 }
 
+// withEitherEngine gives each copy of a kernel the translator or the interpreter, at random.
+func withEitherEngine(guest *program, config node.Config, translator riscv.Engine, seed uint64) *sim.Chip {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return sim.New(sim.Options{Kernels: len(config.Cores), Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
+		engine := []riscv.Engine{nil, translator}[random.IntN(2)]
+		return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Engine: engine}, send)
+	}})
+}
+
+// The simulator replays each log with other slices, so this also shows that a turn ends at the same place every time.
+func TestAnEmulatorsThreadsLoseUpdatesThatAreNotAtomic(t *testing.T) {
+	t.Parallel()
+	guest, translator := compile(t, "testdata/seeded.c"), jit.New("")
+	modes := []string{"sound", "increment", "lock", "processes"}
+	eachSeed(t, len(modes), func(seed uint64) error {
+		mode, want := modes[int(seed)%len(modes)], 3*min(int(seed)%len(modes), 1)
+		chip := withEitherEngine(guest, guest.config(3, 0), translator, seed)
+		defer chip.Close()
+		if seed%3 == 0 {
+			chip.Chaos(time.Second)
+		}
+		run, err := runCounted(chip, 0, message.Start{Jostle: true}, mode+" 20000", nil)
+		if err != nil || run.status != want {
+			return fmt.Errorf("%s gave %+v, %v", mode, run, err)
+		}
+		return nil
+	})
+}
+
 // The medley sleeps, polls, forks, takes timers' signals and a lock that another kernel keeps, and prints a hash of the order of all that.
 func TestASeedGivesOneRunWhateverTheChipDoes(t *testing.T) {
 	t.Parallel()
@@ -71,11 +106,7 @@ func TestASeedGivesOneRunWhateverTheChipDoes(t *testing.T) {
 		if err != nil || want.status != 0 || want.notes != "" {
 			return fmt.Errorf("alone, it gave %+v, %v", want, err)
 		}
-		config, random := guest.config(kernels, int(seed%2)*2000), rand.New(rand.NewPCG(seed, 0))
-		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
-			engine := []riscv.Engine{nil, translator}[random.IntN(2)]
-			return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Engine: engine}, send)
-		}})
+		chip := withEitherEngine(guest, guest.config(kernels, int(seed%2)*2000), translator, seed)
 		defer chip.Close()
 		finishNeighbour, err := startExpecting(chip, "", "sound", "20000")
 		if err != nil {

@@ -18,7 +18,7 @@ import (
 
 // prepareEmulated is the rest of prepare for a job that has this process's root, working directory and user.
 func (s *session) prepareEmulated(ctx context.Context) (err error) {
-	s.start.Emulated, s.start.Env = new(*s.job.Emulated), s.job.Env
+	s.start.Emulated, s.start.Env, s.start.Jostle = new(*s.job.Emulated), s.job.Env, true
 	s.descriptors = sharedDescriptors(s.job.Emulated.Descriptors)
 	if s.start.Emulated.CPU == 0 {
 		s.start.Emulated.CPU = s.chip.EmulatorsCPU()

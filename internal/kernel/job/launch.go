@@ -167,9 +167,8 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if e := start.Emulated; e != nil {
 		l.program.Env, l.program.Limits, l.program.Ignored = start.Env, e.Limits, e.Ignored
 		l.program.CPU, l.program.Blocked = e.CPU.Complete(), e.Blocked
-		l.program.Jostled = true
 	}
-	if l.program.Chaos = start.Chaos; !start.Input.Regular {
+	if l.program.Chaos, l.program.Jostled = start.Chaos, start.Jostle; !start.Input.Regular {
 		j.streams.stdin.activity.Outside = node.AwaitsInput
 	}
 	if start.Observe {

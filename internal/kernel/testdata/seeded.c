@@ -46,7 +46,14 @@ static void sound(int) {
 
 static void (*body)(int);
 
+/* Or else one could do all its rounds while the other waits for a page. */
+static void meet(volatile long *arrivals) {
+    for (__atomic_fetch_add(arrivals, 1, __ATOMIC_RELAXED); *arrivals < 2;) {}
+}
+
 static void *repeat(void *self) {
+    static long arrivals;
+    meet(&arrivals);
     for (long i = 0; i < rounds; i++) body((long)self);
     return NULL;
 }
@@ -61,6 +68,7 @@ static int race(void) {
 static int race_of_processes(void) {
     volatile long *shared = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     pid_t child = OK(fork());
+    meet(shared + 1);
     for (long i = 0; i < rounds; i++) ++*shared;
     if (!child) _exit(0);
     OK(wait(NULL));

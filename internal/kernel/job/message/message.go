@@ -128,6 +128,8 @@ type Start struct {
 	Profile bool
 	// Lockstep has all the threads of an observed job get on at one pace, whatever the host gives them.
 	Lockstep bool
+	// Jostle has threads that share memory take short turns, so that their races show.
+	Jostle bool
 	// Chaos, unless it is nil, has the job run as a seed chooses. It rules out Profile and Lockstep.
 	Chaos *chaos.Options
 	// Debug starts the first process halted, for a debugger: see package debug.
