@@ -31,7 +31,8 @@ Milliseconds for the whole `exec --dir`, in single runs in turn, on three kernel
 
 ## Beside a printer that never rests
 An independent tester found that such a printer left no silence to grant, so each write of any other process waited for the client. With a slow reader it waited for the whole backlog.
-Now a write that has waited in vain holds the prints back for a second wait, and for 10 ms from its grant. And a reader that keeps its pipe full for a second counts as stuck even if it takes some bytes.
+Now a write that has waited in vain holds the prints back for a second wait, and for 10 ms from its grant. And a write waits only a second for a reader that keeps its pipe full.
+To let locks and names go on so too was wrong: the tester then had two jobs' blocks mixed under one `flock` (`TestASlowReaderGetsBlocksWholeUnderALock`).
 To wait only for what a process can know of lost again: every read of a file could be a sign. Single runs:
 
 | | with no order | at first | with turns |

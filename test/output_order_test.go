@@ -1,9 +1,12 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,4 +98,30 @@ func TestWritesGoOnBesideAPrinterWhoseReaderIsSlow(t *testing.T) {
 	}
 	must(io.Copy(io.Discard, out))(t)
 	must(0, cmd.Wait())(t)
+}
+
+func TestASlowReaderGetsBlocksWholeUnderALock(t *testing.T) {
+	t.Parallel()
+	const size = 300_000
+	chip, dir := up(t, 3), t.TempDir()
+	r, w, err := os.Pipe()
+	must(0, err)(t)
+	defer r.Close()
+	var jobs []*exec.Cmd
+	for _, letter := range []string{"a", "b"} {
+		cmd := on(t, chip, "exec", "--dir", dir, "flock", "lock", "sh", "-c", fmt.Sprintf("head -c %d /dev/zero | tr '\\0' %s", size, letter))
+		cmd.Stdout, jobs = w, append(jobs, cmd)
+		must(0, cmd.Start())(t)
+	}
+	w.Close()
+	var got bytes.Buffer
+	for ; err == nil; time.Sleep(40 * time.Millisecond) {
+		_, err = io.CopyN(&got, r, 4096)
+	}
+	for _, cmd := range jobs {
+		must(0, cmd.Wait())(t)
+	}
+	if total, runs := got.Len(), len(slices.Compact(got.Bytes())); total != 2*size || runs != 2 {
+		t.Errorf("the reader got %d bytes in %d runs", total, runs)
+	}
 }

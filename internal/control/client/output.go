@@ -48,8 +48,9 @@ type output struct {
 	// kept says that the chip keeps the output for another client if this one cannot write it.
 	kept bool
 
-	// A stream stays stuck until it has caught up: see awaitOffset.
-	stuck [message.Streams]atomic.Bool
+	// writes counts the steps that are done. A stream stays stuck until it has caught up: see awaitOffset.
+	writes atomic.Int64
+	stuck  [message.Streams]atomic.Bool
 
 	ended atomic.Pointer[message.End] // what the kernel has been told, if anything
 	done  chan struct{}
@@ -251,27 +252,27 @@ func (out *output) advance(written [message.Streams]int64) {
 	out.written, out.advanced = written, make(chan struct{})
 }
 
-// stuckAfter is how long a reader may keep its pipe full and stay behind. It may be waiting for the job, as for one of its locks,
-// and on Linux it would hold up only those who print.
+// stuckAfter is how long a reader may take nothing before it counts as waiting for the job, as for one of its locks.
 const stuckAfter = time.Second
 
 // awaitOffset returns once so much of a stream has been written to w, or never will be, or its reader is stuck.
 func (out *output) awaitOffset(stream message.Stream, end int64, w io.Writer) {
-	const nextLook = 10 * time.Millisecond
-	for began := time.Now(); ; {
+	for {
 		out.mu.Lock()
-		written, advanced := out.written[stream], out.advanced
+		written, advanced, writes := out.written[stream], out.advanced, out.writes.Load()
 		out.mu.Unlock()
 		if written >= end {
 			out.stuck[stream].Store(false)
 			return
-		} else if (out.stuck[stream].Load() || time.Since(began) >= stuckAfter) && isFull(w) {
-			out.stuck[stream].Store(true)
+		} else if out.stuck[stream].Load() && isFull(w) {
 			return
 		}
 		select {
 		case <-advanced:
-		case <-time.After(nextLook):
+		case <-time.After(stuckAfter):
+			if out.writes.Load() == writes && isFull(w) {
+				out.stuck[stream].Store(true)
+			}
 		case <-out.done:
 			return
 		}
@@ -286,10 +287,26 @@ func isFull(w io.Writer) bool {
 // confirmOutput answers on the link that asked, since the kernel asks anew on another.
 func (s *session) confirmOutput(ctx context.Context, asker *link, m message.AwaitOutput) {
 	writers := [...]io.Writer{message.Stdout: s.job.Stdout, message.Stderr: s.job.Stderr}
-	for _, stream := range []message.Stream{message.Stdout, message.Stderr} {
-		s.outputs[stream].awaitOffset(stream, m.Ends[stream], writers[stream])
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		for _, stream := range []message.Stream{message.Stdout, message.Stderr} {
+			s.outputs[stream].awaitOffset(stream, m.Ends[stream], writers[stream])
+		}
+	}()
+	const nextLook = 10 * time.Millisecond
+	for look := time.After(stuckAfter); ; {
+		select {
+		case <-written:
+			asker.send(ctx, message.OutputWritten{})
+			return
+		case <-look:
+			if look = time.After(nextLook); isFull(s.job.Stdout) || isFull(s.job.Stderr) {
+				look = nil
+				asker.send(ctx, message.OutputLags{})
+			}
+		}
 	}
-	asker.send(ctx, message.OutputWritten{})
 }
 
 func (out *output) writeBatch(w io.Writer, batch []byte, steps []outputStep) (err error) {
@@ -305,6 +322,7 @@ func (out *output) writeBatch(w io.Writer, batch []byte, steps []outputStep) (er
 			err = applyEdit(w, step.edit, batch[step.start:step.end])
 		}
 		done = step.end
+		out.writes.Add(1)
 	}
 	if err == nil {
 		err = writeAll(w, batch[done:])

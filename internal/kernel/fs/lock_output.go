@@ -14,7 +14,15 @@ import (
 
 // AwaitOutput is served at the home of a job's name. It is answered once the job's client, if it has one, has written the
 // output so far, and says whether the job may have printed more by then. One that restarts fails with ERESTARTNOINTR to let a signal in. Package job sets it.
-var AwaitOutput func(job node.Name, restarts bool) node.Request
+var AwaitOutput func(job node.Name, how Awaiting) node.Request
+
+// Awaiting says what ends that wait sooner.
+type Awaiting struct {
+	// Restarts lets a signal.
+	Restarts bool
+	// UnlessLagging lets a reader that is far behind. It is for writes, which are many. A lock or a name may order output with another job's.
+	UnlessLagging bool
+}
 
 // An outputWait comes before one change of a live file's locks.
 type outputWait struct {
@@ -30,7 +38,7 @@ func (w *outputWait) step(t *node.Task, file node.Name, ends func(lock) bool) er
 		for _, l := range locksOn(t.Node, file) {
 			if ends(l) && l.Job != (node.Name{}) && !slices.Contains(jobs, l.Job) {
 				jobs = append(jobs, l.Job)
-				w.round.Ask(t, l.Job.Home, AwaitOutput(l.Job, false))
+				w.round.Ask(t, l.Job.Home, AwaitOutput(l.Job, Awaiting{}))
 			}
 		}
 	}
@@ -45,7 +53,7 @@ func (p *Path) awaitOutput(t *node.Task) error {
 	}
 	round := &p.progress().printed
 	if round.Len() == 0 {
-		round.Ask(t, job.Home, AwaitOutput(job, true))
+		round.Ask(t, job.Home, AwaitOutput(job, Awaiting{Restarts: true}))
 	}
 	if err := round.Wait(); err != nil {
 		return err

@@ -112,7 +112,7 @@ type awaitSilence struct {
 
 func (r *awaitSilence) Serve(t *node.Task) (any, error) {
 	n, all := t.Node, silencesPart.Of(t.Node).given
-	ahead, err := node.Do[bool](t, &r.output, n.ID, AwaitOutput(r.Job, !r.Stores))
+	ahead, err := node.Do[bool](t, &r.output, n.ID, AwaitOutput(r.Job, Awaiting{Restarts: !r.Stores, UnlessLagging: true}))
 	given := all[r.Job]
 	recalling := given != nil && given.recalling
 	switch {

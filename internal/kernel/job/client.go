@@ -231,6 +231,8 @@ func (c *client) receive(n *node.Node, m any) {
 		}
 	case message.OutputState:
 		j.streams.inspected(m)
+	case message.OutputLags:
+		j.outputLags()
 	case message.OutputWritten:
 		j.outputWritten()
 	case message.Unwritable:

@@ -13,22 +13,22 @@ import (
 
 func init() {
 	codec.Register((*awaitingOutput)(nil))
-	fs.AwaitOutput = func(job node.Name, restarts bool) node.Request { return &awaitingOutput{Job: job, Restarts: restarts} }
+	fs.AwaitOutput = func(job node.Name, how fs.Awaiting) node.Request { return &awaitingOutput{Job: job, How: how} }
 }
 
 type awaitingOutput struct {
-	Job      node.Name
-	Restarts bool
-	wait     outputWait
-	grace    grace
+	Job   node.Name
+	How   fs.Awaiting
+	wait  outputWait
+	grace grace
 }
 
 func (a *awaitingOutput) Serve(t *node.Task) (any, error) {
-	if j := part.Of(t.Node).named[a.Job]; j == nil {
+	if j := part.Of(t.Node).named[a.Job]; j == nil || a.How.UnlessLagging && j.outputIsLagging() {
 		return false, nil
 	} else if a.wait.step(t, j) == nil {
 		return j.isAheadOfClient(), nil
-	} else if a.Restarts && a.grace.isSpent(t) {
+	} else if a.How.Restarts && a.grace.isSpent(t) {
 		return nil, abi.ERESTARTNOINTR
 	}
 	return nil, node.ErrWait
@@ -58,6 +58,7 @@ func (out *output) BeforeShow(t *node.Task) error {
 // delivery is what a reader has been asked of its output, one message.AwaitOutput at a time, and has answered.
 type delivery struct {
 	asked, written [message.Streams]int64
+	lags           bool // with the question that is open
 }
 
 // An outputWait is for all that the job had printed when it began.
@@ -98,7 +99,19 @@ func (tr *transcript) ends() [message.Streams]int64 {
 
 func (j *job) outputWritten() {
 	if r := j.streams.transcript.reader; r != nil {
-		r.delivery.written = r.delivery.asked
+		r.delivery.written, r.delivery.lags = r.delivery.asked, false
 		j.changed.WakeAll()
 	}
+}
+
+func (j *job) outputLags() {
+	if r := j.streams.transcript.reader; r != nil {
+		r.delivery.lags = true
+		j.changed.WakeAll()
+	}
+}
+
+func (j *job) outputIsLagging() bool {
+	r := j.streams.transcript.reader
+	return r != nil && r.delivery.lags
 }

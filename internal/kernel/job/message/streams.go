@@ -6,7 +6,7 @@ import (
 )
 
 func init() {
-	codec.Register(Data{}, End{}, Credit{}, Fetch{}, Piece{}, Measure{}, Measured{}, AwaitOutput{}, OutputWritten{}, StatusFlags{})
+	codec.Register(Data{}, End{}, Credit{}, Fetch{}, Piece{}, Measure{}, Measured{}, AwaitOutput{}, OutputWritten{}, OutputLags{}, StatusFlags{})
 }
 
 // Stream names a flow of bytes.
@@ -62,6 +62,9 @@ type AwaitOutput struct{ Ends [Streams]int64 }
 
 // OutputWritten answers AwaitOutput.
 type OutputWritten struct{}
+
+// OutputLags may come before that. It says that a reader keeps its pipe full, and has not caught up in a second.
+type OutputLags struct{}
 
 // StatusFlags tells of the flags of one of the descriptors that the job began with: those that it had at First, and has Now. It is safe to repeat.
 type StatusFlags struct {
