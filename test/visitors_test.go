@@ -50,6 +50,7 @@ func TestACopyNeedsNoRoomForResults(t *testing.T) {
 	run(t, on(t, chip, "logs", "-f", "j0"))
 	run(t, on(t, chip, "kill", "--all"))
 	begin(t, on(t, chip, "exec", "--via", "0", "true")).ends(125, "finished jobs")
+	expect(t, "a job that may start on any kernel", run(t, on(t, chip, "exec", "echo", "taken")), "taken\n")
 	run(t, on(t, chip, "cp", "j0:made", dir))
 	expect(t, "the copy", onHost(t, dir, "ls"), "made\n")
 }

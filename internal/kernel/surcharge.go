@@ -11,7 +11,7 @@ import (
 // So a thread is gauged now and then, and its instructions move the kernel's position on by what they are expected to cost.
 // The core counts what its vector instructions did cost, and if that is more, the position jumps by the rest.
 //
-// Invariant: only the position has the surcharge. No decision and no clock sees it. A thread is gauged, and the position jumps, only
+// Invariant: only the position and a job's share (proc/shares.go) have the surcharge. No clock sees it. A thread is gauged, and the position jumps, only
 // at places where every execution stops, so where else the core stops changes nothing.
 
 type surcharge struct {

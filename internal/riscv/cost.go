@@ -48,6 +48,8 @@ func MeanCost(m Memory, r *Registers) uint64 {
 func costOf(in Inst, r *Registers) uint64 {
 	const nearest, towardZero = 0, 1 // which the host can do
 	switch {
+	case in.Op == JAL && in.Imm == 0: // the host takes at most one branch in a cycle, where it would do several other instructions
+		return 3
 	case !in.Op.Rounds() || in.Rounding() == nearest || in.Rounding() == towardZero:
 	case in.Rounding() != Dynamic || r.FCSR>>roundShift&7 != nearest:
 		return vector.FloatCost

@@ -58,7 +58,7 @@ func machineOf(name string) (machine elf.Machine, ok bool) {
 // refuse records why the job did not start, with what only the host can know.
 func (s *session) refuse(m message.Refused) {
 	program := s.start.Args[0]
-	s.result.Status, s.pathTaken = m.Status, m.PathTaken
+	s.result.Status, s.pathTaken, s.anchorIsFull = m.Status, m.PathTaken, m.Full
 	if !m.Absent || s.start.Emulated != nil || s.start.Carried != (image.Hash{}) || s.isInFolder(program) {
 		s.note("%s", m.Reason)
 		return

@@ -66,6 +66,8 @@ type Job struct {
 	Via *int
 	// Anchor, without Via, is the kernel to start on, wherever that runs.
 	Anchor *int
+	// fullKernels have refused it, since they hold too many results.
+	fullKernels []int
 
 	// Stdin is read only when the job wants input; a Read may still be waiting after Run has returned.
 	// Nil streams are empty, or dropped. One Write is made at a time to each of Stdout and Stderr.
@@ -209,6 +211,11 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	}
 	if s.asksAgain() {
 		return Run(ctx, c, s.atAnotherPath())
+	}
+	if s.anchorIsFull && job.Via == nil && s.job.Anchor == nil && len(job.fullKernels) < c.Kernels()-1 {
+		job = s.job
+		job.Prepared, job.fullKernels = nil, append(job.fullKernels, s.link.Load().kernel)
+		return Run(ctx, c, job)
 	}
 	s.result.Wall = time.Since(began)
 	s.result.ReadProgram = s.readProgramLater

@@ -56,16 +56,17 @@ type session struct {
 
 	descriptors map[int]*descriptor // by number
 
-	dialling  *dialling // or nil
-	link      currentLink
-	first     machine.Peer // the attachment by which the kernel knows this client
-	latest    machine.Peer // the last on which Attached has come
-	nonce     uint64       // see message.Start
-	arrivals  chan arrival
-	redialled chan dialled
-	heardAt   time.Time
-	greeted   bool // Attached has come at least once
-	resuming  bool // the link has expired, and Attached has not come on another
+	dialling     *dialling // or nil
+	link         currentLink
+	anchorIsFull bool         // see message.Refused
+	first        machine.Peer // the attachment by which the kernel knows this client
+	latest       machine.Peer // the last on which Attached has come
+	nonce        uint64       // see message.Start
+	arrivals     chan arrival
+	redialled    chan dialled
+	heardAt      time.Time
+	greeted      bool // Attached has come at least once
+	resuming     bool // the link has expired, and Attached has not come on another
 
 	input       *input
 	inputFile   *inputFile // or nil
@@ -179,6 +180,8 @@ func (s *session) askForJob(ctx context.Context) {
 // that is crowded, or the job is detached: those may be many, and each kernel keeps only so many results.
 func (s *session) anchors() []int {
 	switch {
+	case len(s.job.fullKernels) > 0:
+		return slices.DeleteFunc(s.chip.KernelIDs(), func(id int) bool { return slices.Contains(s.job.fullKernels, id) })
 	case s.fresh:
 		return s.chip.Fastest()[:1] // the first to start
 	case !s.job.Detach && !s.isGatewayCrowded() && (s.job.Dir != "" || slices.ContainsFunc(s.job.Mounts, func(m Mount) bool { return !m.ReadOnly })):

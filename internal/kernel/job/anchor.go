@@ -246,8 +246,9 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 		}
 	}
 	if uncollected >= message.MostFinished && !start.Copies { // a copy leaves no result
-		refuse(n, from, "kernel %d holds the results of %d finished jobs, and takes no new job until there are fewer: "+
+		reason := fmt.Sprintf("kernel %d holds the results of %d finished jobs, and takes no new job until there are fewer: "+
 			"see `rookery jobs`, and use `rookery attach` or `rookery kill --discard`", n.ID, uncollected)
+		n.TellClient(from, message.Refused{Status: message.Failure, Reason: reason, Full: true})
 		return
 	}
 	if start.Detached && uncollected > 0 && vm.Of(n).DiskIsFull() { // each may keep LeastOutput whatever the disk says

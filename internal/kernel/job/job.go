@@ -68,6 +68,7 @@ type job struct {
 	viewKept bool
 
 	reservation *queue.Reservation // if its memory is limited
+	admission   *queue.Admission   // if it is detached
 
 	startTime, exitTime int64
 	stopping            *stop
@@ -134,6 +135,7 @@ func (j *job) Serve(t *node.Task) (any, error) {
 			part.Of(t.Node).ended++
 			j.closeVolumes(t.Node)
 			j.reservation.Release()
+			j.admission.Release()
 			j.closeNetwork(t.Node)
 		}
 		j.stage = next
@@ -184,6 +186,9 @@ func (j *job) enqueue(n *node.Node) {
 	j.root.SetRank(n, proc.Rank{Priority: j.start.Priority, Submitted: j.startTime, Job: uint64(j.id)})
 	if j.start.Memory > 0 {
 		j.reservation = queue.Reserve(n, j.root, j.start.Memory)
+	}
+	if j.start.Detached && j.outer == nil {
+		j.admission = queue.Admit(n, j.root)
 	}
 }
 

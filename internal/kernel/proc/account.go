@@ -16,6 +16,8 @@ func init() { codec.Register((*Tally)(nil), audit{}, Account{}) }
 // Invariant: a thread never leaves for a kernel that is not in sent. So following sent from the anchor
 // finds every kernel that the job has been on, and no other is ever asked.
 type Account struct {
+	// Effort is what the job has cost since its last turn began, or still owes: see shares.go.
+	Effort uint64
 	// Counters has only what a thread is plainly the cause of: not messages, nor page transfers.
 	Counters machine.Counters
 	Queueing

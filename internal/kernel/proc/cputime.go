@@ -50,6 +50,7 @@ func (t *Thread) chargeUser(time int64) {
 func (t *Thread) ChargeKernel(n *node.Node, ticks uint64) {
 	t.charged.System += ticks
 	n.SystemTicks += ticks
+	t.Process.Account.Effort += ticks * systemEffort
 	t.charged.Faults, t.Mem.Faults = t.charged.Faults+t.Mem.Faults, 0
 	if t.charged.System%Slice < ticks && !t.gone {
 		t.CheckCPUTime()

@@ -10,7 +10,7 @@ import (
 const Slice = 2 << 20
 
 // RunQueue orders the threads that want the core. One that has slept and has some of its slice left
-// goes first. The others take turns job by job, so a job with thousands cannot starve the rest.
+// goes first. The others take turns job by job, so a job with thousands cannot starve the rest (shares.go).
 //
 // Invariant: the urgent pass the others over for little more than mostPassedOver. Their own slices would not bound that, since
 // a parent and its children, as in a shell's loop, bring each other new ones.
@@ -41,17 +41,17 @@ func (q *RunQueue) Len() int { return q.length }
 // Urgent reports whether a thread is waiting that has just woken.
 func (q *RunQueue) Urgent() bool { return len(q.urgent) > 0 }
 
-// Interactive reports whether a thread has run for less than a slice since it last waited, or has something else than
+// IsInteractive reports whether a thread has run for less than a slice since it last waited, or has something else than
 // its instructions to attend to.
-func (t *Thread) Interactive() bool {
-	return t.Ticks-t.Plans.Woke < Slice || t.Attention || t.Mem.Pinning()
+func (q *RunQueue) IsInteractive(t *Thread) bool {
+	return (t.Ticks-t.Plans.Woke < Slice || t.Attention || t.Mem.Pinning()) && !q.InSwarm(t)
 }
 
 // Interactive reports whether any such thread is urgent, or among the next few of its job.
 func (q *RunQueue) Interactive() bool {
 	const few = 4
-	return q.Urgent() || slices.ContainsFunc(q.jobs, func(j *jobQueue) bool {
-		return slices.ContainsFunc(j.threads[:min(few, len(j.threads))], (*Thread).Interactive)
+	return slices.ContainsFunc(q.urgent, func(t *Thread) bool { return !q.InSwarm(t) }) || slices.ContainsFunc(q.jobs, func(j *jobQueue) bool {
+		return slices.ContainsFunc(j.threads[:min(few, len(j.threads))], q.IsInteractive)
 	})
 }
 
@@ -151,8 +151,12 @@ func (q *RunQueue) Next() (t *Thread) {
 	if len(q.urgent) > 0 {
 		t = q.urgent[0]
 		q.urgent = slices.Delete(q.urgent, 0, 1)
+		if !q.InSwarm(t) {
+			t.Process.Account.Effort = 0 // such turns are bounded by limitPassing
+		}
 		return t
 	}
+	q.settleTurns()
 	j := q.jobs[0]
 	t, j.threads[0], j.threads = j.threads[0], nil, j.threads[1:]
 	if q.jobs = slices.Delete(q.jobs, 0, 1); len(j.threads) > 0 {

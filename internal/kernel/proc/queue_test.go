@@ -11,7 +11,7 @@ import (
 func TestWorkersThatWereWokenInVainDozeButNotForEver(t *testing.T) {
 	const workers = 10
 	var q RunQueue
-	n, p := new(node.Node), new(Process)
+	n, p := new(node.Node), &Process{Account: new(Account)}
 	newThread := func(ran uint64) *Thread {
 		thread := &Thread{Process: p, Task: &node.Task{Node: n}, Mem: new(vm.Accessor)}
 		thread.Ticks, thread.Credit = ran, Slice

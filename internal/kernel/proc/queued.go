@@ -27,7 +27,7 @@ type Queueing struct {
 	// ThreadLeft is woken when one of its threads ends or moves away.
 	ThreadLeft node.Queue
 
-	awaitsCore, awaitsMemory bool
+	awaitsCore, awaitsMemory, awaitsStart bool
 }
 
 // RankOf is for a job's anchor. What a job has left running comes after all jobs so far.
@@ -60,7 +60,7 @@ func (t *Thread) GiveWayIfQueued() {
 func (t *Thread) queued() bool {
 	a := t.Process.Account
 	t.givesWay = t.givesWay && a.awaitsCore
-	return (t.givesWay || a.awaitsMemory || t.Process.awaitsVerdict()) && t.MayRunOn(t.Task.Node, t.Task.Node.ID) // whoever has pinned it waits for its move
+	return (t.givesWay || a.awaitsMemory || a.awaitsStart || t.Process.awaitsVerdict()) && t.MayRunOn(t.Task.Node, t.Task.Node.ID) // whoever has pinned it waits for its move
 }
 
 // WantsCore reports whether a thread of a job runs here, or would.
@@ -75,12 +75,18 @@ type parkJob struct {
 	node.Uncounted
 	Job  node.Name
 	Park bool
+	// ForStart says that it waits for that, and not for memory.
+	ForStart bool
 }
 
 func (r parkJob) Deliver(n *node.Node, _ node.ID) {
 	k := Of(n)
 	set := func(a *Account) {
-		a.awaitsMemory = r.Park
+		if r.ForStart {
+			a.awaitsStart = r.Park
+		} else {
+			a.awaitsMemory = r.Park
+		}
 		a.released.WakeAll()
 	}
 	if a := k.accounts[r.Job]; a != nil {
@@ -94,6 +100,11 @@ func (r parkJob) Deliver(n *node.Node, _ node.ID) {
 			}
 		}
 	}
+}
+
+// AwaitStart stops a job before its first instruction, or lets it go.
+func (r *Root) AwaitStart(n *node.Node, waits bool) {
+	n.Tell(n.ID, parkJob{Job: r.Job, Park: waits, ForStart: true})
 }
 
 // Park stops a job with a Quota of memory before its first instruction, until Allow is called.

@@ -9,7 +9,7 @@ import (
 	"rookery/internal/kernel/proc"
 )
 
-// Nobody knows beforehand whether a job is short, or will sleep. So each starts at once, and only its long computations queue.
+// Nobody knows beforehand whether a job is short, or will sleep. So one that somebody waits for starts at once (start.go), and only its long computations queue.
 // One goes on while its claim is on the way, and is parked at the end of a slice if it is told to wait. The job's other
 // threads still run, and so do its signal handlers.
 
@@ -32,7 +32,8 @@ const (
 
 // EndSlice is called when a thread has used up a slice.
 func EndSlice(t *proc.Thread) {
-	if t.Ticks-t.Plans.Woke < proc.Slice/2 || t.Observer != 0 { // a wait would show in the observer's report
+	isBrief := t.Ticks-t.Plans.Woke < proc.Slice/2 && !proc.Of(t.Task.Node).Queue.InSwarm(t)
+	if isBrief || t.Observer != 0 { // a wait would show in the observer's report
 		return
 	}
 	a := t.Process.Account
@@ -118,6 +119,8 @@ func (d *dispatcher) shareCores(t *node.Task) {
 	})
 	var rest []*entry
 	wanted, taken := 0, 0
+	// Those that are starting count only while others wait, so that any number may start that do nothing much.
+	isLong := slices.ContainsFunc(d.cores, func(e *entry) bool { return e.passedOver })
 	for i, claims := range jobs {
 		if i > 0 && claims[0].Rank.Priority != jobs[i-1][0].Rank.Priority {
 			taken = wanted
@@ -126,14 +129,17 @@ func (d *dispatcher) shareCores(t *node.Task) {
 			rest = append(rest, claims...)
 			continue
 		}
-		wanted, taken = wanted+len(claims), taken+min(len(claims), cores/leastJobs)
+		if isLong || len(claims) > 1 || !claims[0].Starts {
+			wanted, taken = wanted+len(claims), taken+min(len(claims), cores/leastJobs)
+		}
 		for _, e := range claims {
-			e.tastes = false
+			e.tastes, e.passedOver = false, false
 			e.tell(n, granted)
 		}
 	}
 	d.fillLanes(t, rest)
 	for _, e := range rest {
+		e.passedOver = true
 		if e.tastes {
 			e.tell(n, granted)
 		} else {
@@ -157,8 +163,9 @@ func (d *dispatcher) fillLanes(t *node.Task, rest []*entry) {
 			l.entry.tastes, l.entry = false, nil
 		}
 		if l.entry == nil {
+			mayStart := d.mayStartOutOfTurn(now, rest)
 			for _, e := range rest {
-				if best := l.entry; !e.tastes && (best == nil || e.tasted < best.tasted || i > 0 && e.tasted == 0 && e.Rank.Submitted > best.Rank.Submitted) {
+				if best := l.entry; !e.tastes && (mayStart || !e.Starts) && (best == nil || e.tasted < best.tasted || i > 0 && e.tasted == 0 && e.Rank.Submitted > best.Rank.Submitted) {
 					l.entry = e
 				}
 			}
@@ -166,6 +173,9 @@ func (d *dispatcher) fillLanes(t *node.Task, rest []*entry) {
 				continue
 			}
 			l.entry.tastes, l.entry.tasted, l.until = true, now, now+taste
+			if l.entry.Starts {
+				d.startedOutOfTurn = now
+			}
 		}
 		_ = t.WakeAt(l.until)
 	}

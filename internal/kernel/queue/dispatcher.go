@@ -18,7 +18,8 @@ type dispatcher struct {
 	// Both are sorted by rank.
 	cores, memory []*entry
 	// lanes have the claims that get a taste of a core out of turn.
-	lanes [2]lane
+	lanes            [2]lane
+	startedOutOfTurn int64 // when a job last did
 	// No memory is granted before gathered, by when all who have some will have said so. stirred is when a claim for it last changed,
 	// and nextReminder when those who have it are next told that others wait.
 	gathered, stirred, nextReminder int64
@@ -30,6 +31,8 @@ type entry struct {
 	// tastes says that it is granted only in a lane, and tasted is when it last got into one.
 	tastes bool
 	tasted int64
+	// passedOver says that there were no cores for it at the last look.
+	passedOver bool
 }
 
 func (e *entry) isQueued() bool { return e.Standing == waiting || e.tastes }

@@ -2,7 +2,7 @@
 //
 // Each pool of kernels, which is to say each host, has a dispatcher: its last kernel that is not silent. The others send it
 // their claims, and it answers with orders. A claim for a core is made by the kernel on which a job has begun a long
-// computation (core.go). One for memory is made by the anchor of a job that has a limit (memory.go).
+// computation (core.go), and by the anchor of a detached job before that starts (start.go). One for memory is made by the anchor of a job that has a limit (memory.go).
 //
 // Invariant: a claim belongs to its claimant, and the dispatcher has only a copy. So a claimant whose dispatcher is silent turns
 // to the next, and a dispatcher does not count the claims of a kernel that is silent. No promise rests on any of it.
@@ -50,6 +50,8 @@ type claim struct {
 	// Wants is the bytes that it asks for, or 0 for a core. Has is those that the job may use meanwhile.
 	Wants, Has uint64
 	Standing   standing
+	// Starts says that it is for the first instruction of a job.
+	Starts bool
 	// Moved says that the claimant's first choice of a dispatcher is silent, or has just changed.
 	Moved bool
 }

@@ -199,6 +199,8 @@ type Refused struct {
 	NeverRan bool
 	// PathTaken says that it may ask again with another JobPath.
 	PathTaken bool
+	// Full says that it may ask another kernel.
+	Full bool
 }
 
 // Exited tells how the job's first process ended.
