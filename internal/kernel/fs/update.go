@@ -101,11 +101,19 @@ type update struct {
 	mappings       *search
 	census         *census
 	live           *liveUpdate
+	printers       *printersWait
+	begun          bool       // it is past those
 	telling        node.Round // the shards of a directory, once its group for children has changed
 }
 
 func (r *update) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
+	if !r.begun && r.File.Volume.Kind == Live && movesBytes(r.Edit) {
+		if err := awaitPrinters(t, r.File.Inode, &r.printers); err != nil {
+			return nil, err
+		}
+		r.begun = true
+	}
 	if r.expose.Begun() && r.exposeBaseNames(t) == node.ErrWait {
 		return nil, node.ErrWait // it has claimed the name, and must let go of it even if the job has ended
 	}
@@ -145,14 +153,13 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		return nil, long.waiters.Wait(t)
 	}
 	if first := r.admit(n, in); first != nil {
-		s.endTurn(t, r.File.Inode, in)
-		if err := r.live.before.Do(t, n.ID, first); err == node.ErrWait {
-			return nil, err
-		}
-		return r.Serve(t)
+		return r.yieldTo(t, in, n.ID, first)
 	}
 	if err := r.recall(t, in); err != nil {
 		return nil, s.failTurn(t, r.File.Inode, in, err)
+	}
+	if first := r.admitStores(n); first != nil {
+		return r.yieldTo(t, in, first.Job.Home, first)
 	}
 	oldGroup := in.groupForChildren()
 	answer, err := r.apply(t, in)
@@ -170,6 +177,15 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		return nil, r.telling.AskAll(t, in.directory.changing, &changeGroup{Tell: tellGroup{r.File.Inode, group}})
 	}
 	return r.finish(t, in, answer, err)
+}
+
+// yieldTo gives the turn up, and begins again once a request has been served.
+func (r *update) yieldTo(t *node.Task, in *inode, home node.ID, first node.Request) (any, error) {
+	part.Of(t.Node).endTurn(t, r.File.Inode, in)
+	if err := r.live.before.Do(t, home, first); err == node.ErrWait {
+		return nil, err
+	}
+	return r.Serve(t)
 }
 
 func (r *update) apply(t *node.Task, in *inode) (any, error) {

@@ -50,10 +50,12 @@ type job struct {
 	// leftLocks says that its owner has left while it had a lock on a stream, and lostLocks that another has come since.
 	leftLocks, lostLocks bool
 
-	view      fs.Context
-	volumes   []openedVolume // the named ones
-	mounted   []fs.Ref       // the top of each of start.Mounts
-	folders   []fs.Volume    // those that are live
+	view    fs.Context
+	volumes []openedVolume // the named ones
+	mounted []fs.Ref       // the top of each of start.Mounts
+	folders []fs.Volume    // those that are live
+	// printed are the files of those that its outputs go to.
+	printed   []fs.Printed
 	streams   *streams
 	inherited inheritance
 	launch    launch
@@ -201,6 +203,7 @@ func (j *job) watchClock(t *node.Task) {
 		_ = t.WakeAt(t.Node.Now() + min(left, machine.Never-t.Node.Now()))
 	} else {
 		j.timeOut(t.Node)
+		t.Wake() // a launch that waits for a folder must learn of it
 	}
 }
 
@@ -242,6 +245,9 @@ func (j *job) drain(t *node.Task) error {
 		return err
 	}
 	j.exitTime = t.Node.Now()
+	if in := j.streams.stdin; in.returnedTo > in.taken && !in.pace.alone {
+		j.notes.add("a call of the job's took %d bytes from its stdin that it could not pass on, so the next reader of that pipe misses them", in.returnedTo-in.taken)
+	}
 	j.bequeath()
 	j.streams.orphan(t.Node)
 	j.exited.Input = j.streams.stdin.offset.own
@@ -305,6 +311,9 @@ func (j *job) forget(n *node.Node) {
 func (j *job) releaseView(n *node.Node) {
 	fs.ReleaseJob(n, j.view)
 	j.releasePath(n)
+	for _, file := range j.printed {
+		file.End(n)
+	}
 	for _, v := range j.folders {
 		fs.UnmountFolder(n, v)
 	}

@@ -104,12 +104,12 @@ func newTranscript(lasting bool) *transcript {
 }
 
 // open gives the transcript a reader, and returns where that begins. Nothing is sent yet.
-func (tr *transcript) open(c *client) (from [message.Streams]int64, sums [message.Streams]message.Sum) {
+func (tr *transcript) open(n *node.Node, c *client) (from [message.Streams]int64, sums [message.Streams]message.Sum) {
 	tr.reader = &reader{client: c.peer, inOrder: c.request.InOrder, ungated: c.request.Peek}
 	for _, stream := range outputStreams {
 		log := tr.logs[stream]
 		from[stream] = min(max(c.request.Output[stream], log.start), log.end)
-		tr.reader.cursors[stream] = cursor{offset: from[stream], chunk: log.first, credit: message.Window}
+		tr.reader.cursors[stream] = cursor{offset: from[stream], chunk: log.first, credit: n.Self().UnderWay()}
 		sums[stream] = log.sumTo(from[stream])
 	}
 	return from, sums
@@ -146,13 +146,14 @@ func (tr *transcript) room(n *node.Node, stream message.Stream) int {
 	return int(max(0, int64(at.credit)-(tr.logs[stream].end-at.offset)))
 }
 
-// limit is the size that the transcript may grow to.
+// limit is the size that the transcript may grow to. However much the others have, it may have what a client could be owed.
 func (tr *transcript) limit(n *node.Node) int64 {
+	least := int64(n.Self().UnderWay())
 	if vm.Of(n).DiskIsShort() {
-		return message.LeastOutput
+		return least
 	}
 	others := part.Of(n).output - tr.size
-	return min(max(int64(n.Self().MostOutput())-others, message.LeastOutput), message.MostOutput)
+	return min(max(int64(n.Self().MostOutput())-others, least), message.MostOutput)
 }
 
 // droppable is at most what trim can free.

@@ -9,14 +9,13 @@ import (
 
 func init() {
 	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}, AwaitsMemory(false), Lingers{}, AwaitsHolders{})
+	codec.Register(AwaitsFolders(false))
 }
 
 // What a kernel keeps for clients that are not there. At a bound the writer waits, or the new job is refused.
 const (
 	// MostOutput is how much of stdout and stderr together is kept for one job.
 	MostOutput = 64 << 20
-	// LeastOutput is how much it may have once the output of all jobs takes an eighth of the kernel's memory, or the disk is short.
-	LeastOutput = Window
 	// MostFinished is how many jobs may wait on one kernel to be collected.
 	MostFinished = 256
 )
@@ -137,6 +136,9 @@ type AwaitsMemory bool
 
 // Lingers tells a client that its job has waited for some seconds for the processes that the first has left.
 type Lingers struct{}
+
+// AwaitsFolders tells a client that wants its job over whether that waits for the servers of the job's folders.
+type AwaitsFolders bool
 
 // AwaitsHolders tells a client, once, that its job has waited long for the processes that hold its output, and goes on waiting.
 type AwaitsHolders struct {
