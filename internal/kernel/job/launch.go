@@ -168,6 +168,9 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 		l.program.Env, l.program.Limits, l.program.Ignored = start.Env, e.Limits, e.Ignored
 		l.program.CPU, l.program.Blocked = e.CPU.Complete(), e.Blocked
 	}
+	if l.program.Chaos, l.program.Jostled = start.Chaos, start.Jostle; !start.Input.Regular {
+		j.streams.stdin.activity.Outside = node.AwaitsInput
+	}
 	if start.Observe {
 		l.program.Observer, l.program.Profiled, l.program.Lockstep = j.starter, start.Profile, start.Lockstep
 	}

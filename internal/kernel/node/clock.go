@@ -1,6 +1,9 @@
 package node
 
-import "rookery/internal/machine"
+import (
+	"rookery/internal/dice"
+	"rookery/internal/machine"
+)
 
 // Lengths of time, in the clock's nanoseconds.
 const (
@@ -53,7 +56,7 @@ func (n *Node) BeginWindow(now int64, seed uint64) {
 	}
 	n.learnTime(time, max(now, n.dateAfter(time-n.Now())))
 	n.calendar.leads = n.calendar.ahead > n.calendar.set
-	n.random ^= seed
+	n.random ^= dice.Dice(seed)
 	n.secret.stir(seed)
 }
 
