@@ -70,6 +70,7 @@ type job struct {
 	viewKept bool
 
 	reservation *queue.Reservation // if its memory is limited
+	admission   *queue.Admission   // if it is detached
 
 	startTime, exitTime int64
 	stopping            *stop
@@ -136,6 +137,7 @@ func (j *job) Serve(t *node.Task) (any, error) {
 			part.Of(t.Node).ended++
 			j.closeVolumes(t.Node)
 			j.reservation.Release()
+			j.admission.Release()
 			j.closeNetwork(t.Node)
 		}
 		j.stage = next
@@ -187,6 +189,9 @@ func (j *job) enqueue(n *node.Node) {
 	if j.start.Memory > 0 {
 		j.reservation = queue.Reserve(n, j.root, j.start.Memory)
 	}
+	if j.start.Detached && j.outer == nil {
+		j.admission = queue.Admit(n, j.root)
+	}
 }
 
 // watchClock ends the job at its timeout, whether or not a client is there to ask for that.
@@ -216,6 +221,7 @@ func (j *job) wait(t *node.Task) error {
 	for _, breach := range j.root.Breaches() {
 		j.notes.add("%s", breach)
 	}
+	j.noteChaos()
 	if j.terminated && j.exited.Status() != 0 { // a shell does not pass the signal on to its make
 		j.stop(t.Node, stopGrace)
 	}
