@@ -31,10 +31,32 @@ Before Linux 6.10, and the older ones that have its patch, inotify reports an op
 Retained descriptors cannot be closed at will, so they have an eighth of the limit to themselves, less 128. The gateway drops the oldest batches when that is full.
 
 ## Figures
-FIGURES
+`rookery bench build --quick --seed 311`, on 32 cores of an AMD EPYC. One commit was run with the switches, three times in turn. The virtual CPUs waited 12 and 18 s in the first round, and under 4 s in the others.
+
+| | seconds | commits |
+|---|--:|--:|
+| neither | 14.6, 12.7, 12.4 | 51,300 to 54,200 |
+| retention alone | 14.5, 11.9, 12.0 | 43,300 to 44,100 |
+| and late closes | 12.1, 10.7, 11.3 | 43,500 to 44,700 |
+
+A wrong guess was that retention would gain most here. These builds take their system headers from the image, and `configure` is their longest chain. Neither `workday` nor 0.2.0 was run beside this.
+
+Whole commands on 8 kernels with `power`, on four cores of a host with a load of 100 or more. Each cell is the last of three runs, in seconds, with its commits. Trust the commits.
+
+| | before | retention | and late closes, looking ahead | in a volume |
+|---|--:|--:|--:|--:|
+| 6 C++ files, headers in the tree | 4.2 (2,979) | 4.1 (890) | 2.8 (764) | 2.9 (1,440) |
+| `grep -r`, 1,720 names | 3.7 (4,393) | 0.83 (528) | 0.34 (93) | 0.13 (33) |
+| `git status`, 12,800 names | 2.3 (2,529) | 2.0 (969) | 0.67 (119) | 0.26 in the second run, 2.9 (7,800) in the third |
+
+Fresh neighbours alone took a first `cat` of 1,000 small files from 3,738 commits to 908, and from 4.8 s to 4.2. Before them, 20,000 files took 41 s.
+`tar x` of the 1,720 names took 5.7 s against 0.5 to 0.8 in a volume, and `rm -r` 3.4 s against 0.1 to 0.4. Those two were not timed afterwards, and nothing was on several hosts.
 
 ## What it costs
 An open no longer brings the chip up to date. So it can get a file that the host has replaced within the delay of a report, as a `stat` could before. Line 5 of the contract allows that.
+
+An independent tester found that `umount` straight after a job failed in 17 of 40 tries, against 1 in 40 or none. The server has always closed its last descriptor only as the command ends, and now had more to do first.
+So the others are given up before the last job's status. That took 4 failures in 20 to 1, and the race remains. The same tester made 130,000 opens against renames, kills and pauses, and none was wrong.
 
 ## What stays slow
 - **A change of a name.** In a profile of `tar x` and `rm -r`, the four cores were idle for three quarters of the time. The server had a quarter of the rest, and the instances most of the remainder. It is one chain of wake-ups with a sync in it, so no work on one part can halve it.

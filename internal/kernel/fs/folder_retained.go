@@ -290,6 +290,18 @@ func (d *dropRetained) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
+// closeAhead goes before the status of a folder's last job. The server has then closed most by the time that the host can act on that,
+// as by unmounting the disk.
+func (g *gateway) closeAhead(n *node.Node, f *folder) {
+	f.endLingering(n, nil)
+	if f.retention != nil {
+		g.drop(n, f, slices.SortedFunc(maps.Keys(f.retention.files), compareInodes))
+	}
+	for _, h := range f.holders {
+		h.hurry(n)
+	}
+}
+
 // endRetention is for a server that has lost its descriptors, or is about to close them.
 func (f *folder) endRetention(n *node.Node) {
 	if f.retention != nil {

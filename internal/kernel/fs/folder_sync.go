@@ -156,6 +156,9 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	}
 	if !r.gathered {
 		r.gathered, r.holders = true, slices.Clone(f.holders)
+		if r.Depth == Final && f.mounts == 1 {
+			g.closeAhead(t.Node, f)
+		}
 	}
 	if f.sendTimer != nil && (j.sent < max(r.through, f.resent) || slices.ContainsFunc(r.holders, (*holder).isDue)) {
 		g.send(t.Node, f)
