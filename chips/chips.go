@@ -17,6 +17,11 @@ var Corvid string
 //go:embed rva23.toml
 var RVA23 string
 
+// Models is the text of models.toml, which has the named models of cores.
+//
+//go:embed models.toml
+var Models string
+
 // BuiltIn has the text of each chip that --chip knows by name.
 var BuiltIn = map[string]string{"corvid": Corvid, "rva23": RVA23}
 

@@ -48,6 +48,18 @@ type Observer struct {
 	Executed func([]Block)
 	// Touched may be nil. It is told of the first load and the first store in each page since View.ForgetTouches, as in Survey.
 	Touched func(addr uint64, access Access)
+	// Traces may be nil. It is told of each instruction that is about to be executed, all of which are then interpreted.
+	Traces func(Traced)
+}
+
+// Traced is an instruction, and the state that it finds.
+type Traced struct {
+	PC        uint64
+	Word      uint32
+	Inst      *Inst
+	Registers *Registers
+	// Vector is left over from another thread, if its Size is 0.
+	Vector    *vector.Unit
 }
 
 // Count is RunWithVectors for a thread that is profiled.

@@ -62,6 +62,9 @@ func (c *Core) interpret(s *space, r *Registers, left, pause int64) (_ int64, _ 
 			known.word, known.in = word, Decode(word)
 		}
 		in := &known.in
+		if traces := c.observer.Traces; traces != nil {
+			traces(Traced{pc, known.word, in, r, &s.state.Vector})
+		}
 		a, b, imm := x[in.Rs1&31], x[in.Rs2&31], uint64(in.Imm)
 
 		var result uint64

@@ -105,6 +105,8 @@ type Job struct {
 	Profile bool
 	// Lockstep has the threads of an observed job get on at one pace.
 	Lockstep bool
+	// Detail is what a job with both of those is to tell besides.
+	Detail event.Detail
 	// Crashed, if set, is told of each process that dies of a fault, or of another signal that would dump core.
 	Crashed func(debug.Crash)
 	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
@@ -247,7 +249,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, Umask: ownUmask(), Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
-	s.start.Profile, s.start.Lockstep, s.start.Sweep = job.Profile, job.Lockstep, job.Sweep
+	s.start.Profile, s.start.Lockstep, s.start.Detail, s.start.Sweep = job.Profile, job.Lockstep, job.Detail, job.Sweep
 	s.start.Priority, s.start.Name = job.Priority, job.Name
 	if job.Network != nil {
 		s.start.Network = &job.Network.Rules

@@ -19,6 +19,7 @@ type Batch struct {
 	Mix     Mix
 	Tables  []SymbolTable
 	Namings []Naming
+	Samples []Sample
 }
 
 // Receipt comes from the anchor, and the client sends it back once it has dealt with all that came before.
@@ -27,7 +28,7 @@ type Receipt struct{}
 // Kind tells events apart.
 type Kind uint8
 
-// The kinds of event.
+// The kinds of event. Records have their numbers, and the names of all fields in this package, so those must stay.
 const (
 	// Call is a system call that has returned.
 	Call Kind = iota
@@ -41,6 +42,8 @@ const (
 	Spin
 	// End is the end of a thread.
 	End
+	// Poll is a thread that is in a loop which waits for the word at Args[0] to change.
+	Poll
 )
 
 // An Event is something that happened to a thread.
@@ -64,6 +67,12 @@ type Event struct {
 	Footprints []Footprint
 	// Fetches counts the pages that it has begun to use since then, which had come from other kernels. It leaves out that of a Fault.
 	Fetches uint64
+	// Polled is how many of its instructions since then were in loops such as a Poll tells of.
+	Polled uint64
+	// Messages are those that it has caused since then, if the job tells them. Sharers is how many other threads on its kernel had
+	// pages of what a call has unmapped.
+	Messages []Message
+	Sharers  int
 	// Program is the path of the file that an exec has started, in a job in lockstep. For a script it is the interpreter.
 	Program string
 	// MadeThread is set for a clone whose child shares the caller's memory for good.

@@ -167,6 +167,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	}
 	if start.Observe {
 		l.program.Observer, l.program.Profiled, l.program.Lockstep = j.starter, start.Profile, start.Lockstep
+		l.program.Detail = start.Detail
 	}
 	if start.Crashes {
 		l.program.ToldOfCrashes = j.starter

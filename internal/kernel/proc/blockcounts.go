@@ -33,6 +33,14 @@ type countedBlock struct {
 	blockKey
 	times              uint64
 	codeStart, codeEnd uint32
+	polls bool // it is a pollingLoop
+}
+
+// count adds the instructions to polled too, if they are such.
+func (b *countedBlock) count(times uint64, polled *uint64) {
+	if b.times += times; b.polls {
+		*polled += times * uint64(b.instructions)
+	}
 }
 
 const (
@@ -83,7 +91,7 @@ func (c *blockCounts) growSlots() {
 }
 
 // add counts the part of a block that lies in the region where it begins, and returns the rest.
-func (c *blockCounts) add(space *vm.Space, region *codeRegion, b riscv.Block) (rest riscv.Block) {
+func (c *blockCounts) add(space *vm.Space, region *codeRegion, b riscv.Block, polled *uint64) (rest riscv.Block) {
 	key := blockKey{region.Offset + b.Start - region.Start, region.place, uint32(b.Instructions)}
 	if 2*len(c.blocks) >= len(c.slots) {
 		c.growSlots()
@@ -92,7 +100,7 @@ func (c *blockCounts) add(space *vm.Space, region *codeRegion, b riscv.Block) (r
 		old := &c.blocks[found-1]
 		code := c.code[old.codeStart:old.codeEnd]
 		if b.Start+uint64(len(code)) <= region.End && (region.Immutable || holdsCode(space, b.Start, code)) {
-			old.times += b.Times
+			old.count(b.Times, polled)
 			return riscv.Block{}
 		}
 	}
@@ -111,7 +119,13 @@ func (c *blockCounts) add(space *vm.Space, region *codeRegion, b riscv.Block) (r
 	}
 	key.instructions -= uint32(b.Instructions)
 	*c.slot(key) = uint32(len(c.blocks) + 1)
-	c.blocks = append(c.blocks, countedBlock{key, b.Times, uint32(start), uint32(len(c.code))})
+	block := countedBlock{blockKey: key, codeStart: uint32(start), codeEnd: uint32(len(c.code))}
+	if code := c.code[start:]; len(code) <= longestPoll {
+		loop, found := pollingLoopIn(code)
+		block.polls = found && loop.size == len(code)
+	}
+	block.count(b.Times, polled)
+	c.blocks = append(c.blocks, block)
 	return b
 }
 

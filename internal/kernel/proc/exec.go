@@ -9,6 +9,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/debug"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
@@ -246,6 +247,7 @@ type Program struct {
 	Observer machine.Peer
 	// Profiled says that the Observer wants samples too, and Lockstep that it wants threads to keep pace with each other.
 	Profiled, Lockstep bool
+	Detail event.Detail
 	// Debugger is the client that debugs it, or 0. If there is one, it starts halted.
 	Debugger machine.Peer
 	// ToldOfCrashes is the client to tell of those of all its descendants too, or 0.
@@ -308,7 +310,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	first.Credentials, first.CPU, first.Mask = a.Credentials, program.CPU, program.Blocked&^unblockable
 	if program.Lockstep {
-		first.Stride = new(Stride)
+		first.Stride = newStride(program)
 	}
 	if program.Profiled {
 		first.Profiler = &Profiler{program: a.Exe}

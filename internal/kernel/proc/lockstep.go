@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 )
@@ -51,6 +52,18 @@ type Stride struct {
 	faults uint64
 	// started is the program of an exec that no event has told yet.
 	started string
+	polls   polls
+	// sampler is nil unless the job tells samples, and trails says that it tells messages.
+	sampler *sampler
+	trails  bool
+}
+
+func newStride(p Program) *Stride {
+	s := &Stride{trails: p.Detail&event.WithMessages != 0}
+	if p.Detail&event.WithSamples != 0 && p.Profiled {
+		s.sampler = new(sampler)
+	}
+	return s
 }
 
 // inherit leaves a child what its parent has left, or a chain of short processes would take no time at all.
@@ -58,7 +71,7 @@ func (s *Stride) inherit(ticks uint64) *Stride {
 	if s == nil {
 		return nil
 	}
-	return &Stride{round: s.round, until: s.until - min(s.until, ticks), sharing: s.sharing.inherit()}
+	return &Stride{round: s.round, until: s.until - min(s.until, ticks), sharing: s.sharing.inherit(), sampler: s.sampler.inherit(0), trails: s.trails}
 }
 
 // standing is what a kernel has told the anchor in this round.

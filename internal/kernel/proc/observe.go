@@ -9,6 +9,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
+	"rookery/internal/riscv/trace"
 )
 
 func init() { codec.Register((*diary)(nil), relay{}) }
@@ -19,7 +20,7 @@ const (
 	diaryTime   = 20 * node.Millisecond
 	// A guest decides how long the texts and tables are. Each bytesOfAnEvent of them count as one more event, which
 	// keeps a batch within one message, and bounds what waits for a receipt.
-	bytesOfAnEvent, bytesOfAFootprint = 512, 2048
+	bytesOfAnEvent, bytesOfAFootprint, bytesOfAMessage = 512, 2048, 16
 	// mostTables bounds how many tables of symbols it remembers having sent.
 	mostTables = 64
 	// mutableTime is how often the counts of code that can change are sent.
@@ -45,6 +46,7 @@ type diary struct {
 	mutableDue                 int64
 
 	holders pageHolders
+	predictor *trace.Predictor // for samples
 
 	// unreceipted is how much has been sent since it last asked for a receipt, and owed how many it lacks.
 	unreceipted, owed int
@@ -75,9 +77,11 @@ func (t *Thread) Record(e event.Event) {
 		e.Program, s.started = s.started, ""
 		t.noteCopies()
 		s.sharing.tell(&e)
+		e.Polled, s.polls.told = s.polls.all-s.polls.told, s.polls.all
+		e.Messages = t.Task.Trail.Take()
 	}
 	d.batch.Events = append(d.batch.Events, e)
-	d.bytes += len(e.Program) + len(e.Footprints)*bytesOfAFootprint
+	d.bytes += len(e.Program) + len(e.Footprints)*bytesOfAFootprint + len(e.Messages)*bytesOfAMessage
 	for _, text := range e.Texts {
 		d.bytes += len(text)
 	}
@@ -92,16 +96,19 @@ func (t *Thread) RunObserved(budget uint64) (executed uint64, trap riscv.Trap) {
 	if t.Stride != nil {
 		budget = min(budget, max(t.strideLeft(), 1))
 		t.Process.Space.CountFetches()
+		if t.Stride.trails && t.Task.Trail == nil {
+			t.Task.Trail = new(node.Trail)
+		}
 	}
 	core, view := t.Task.Node.Core, t.Process.Space.View()
-	touched := t.watchPages()
+	touched, traces := t.watchPages(), t.traceIfDue(&budget)
 	if s := t.Stride; s != nil && (touched != nil || s.sharing.footprints.inWindow) {
 		budget = min(budget, max(s.sharing.footprints.due, t.Ticks+1)-t.Ticks)
 	}
 	if t.Profiler == nil && touched == nil {
 		return core.RunWithVectors(view, &t.Registers, t.Vectors, budget)
 	}
-	return core.Count(view, &t.Registers, t.Vectors, budget, riscv.Observer{Executed: t.CountBlocks, Touched: touched})
+	return core.Count(view, &t.Registers, t.Vectors, budget, riscv.Observer{Executed: t.CountBlocks, Touched: touched, Traces: traces})
 }
 
 // RanObserved follows that, once the clock has moved on. It acts only at the end of a quantum or a window, since it may
@@ -115,7 +122,7 @@ func (t *Thread) RanObserved() {
 		f.notePose(t.Pose())
 		f.closeWindow(t.Ticks)
 	}
-	if t.strideLeft() == 0 {
+	if t.advanceSample(); t.strideLeft() == 0 {
 		t.Attention = true
 	}
 }
@@ -124,6 +131,9 @@ func (t *Thread) RanObserved() {
 func (t *Thread) StoppedObserved() {
 	n, d := t.Task.Node, t.diary()
 	d.holders.trim()
+	if t.notePoll(); len(d.batch.Samples) > 0 {
+		t.tendDiary()
+	}
 	if d.immutableCode.isFull() {
 		d.sendCounts(n, &d.immutableCode)
 	}

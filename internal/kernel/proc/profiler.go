@@ -71,7 +71,7 @@ func (t *Thread) CountBlocks(blocks []riscv.Block) {
 	if t.Profiler == nil {
 		return
 	}
-	regions := make([]codeRegion, 0, 8)
+	regions, polled := make([]codeRegion, 0, 8), uint64(0)
 	for _, b := range blocks {
 		for b.Instructions > 0 {
 			i := 0
@@ -81,12 +81,15 @@ func (t *Thread) CountBlocks(blocks []riscv.Block) {
 			if i == len(regions) {
 				regions = append(regions, t.codeRegionAt(b.Start))
 			}
-			b = regions[i].counts.add(t.Process.Space, &regions[i], b)
+			b = regions[i].counts.add(t.Process.Space, &regions[i], b, &polled)
 		}
+	}
+	if polled > 0 && t.Stride != nil && t.canShare() {
+		t.Stride.polls.all += polled
 	}
 }
 
-func (t *Thread) codeRegionAt(pc uint64) codeRegion {
+func (t *Thread) placeAt(pc uint64) (vm.Region, event.Place) {
 	region, place := t.Process.Space.RegionAt(pc), event.Place{Program: t.Profiler.program}
 	if source := region.Source; source == nil {
 		region.Offset = region.Start // which keeps anonymous regions apart
@@ -95,6 +98,11 @@ func (t *Thread) codeRegionAt(pc uint64) codeRegion {
 	} else {
 		place.Path, place.Version = source.Path, t.versionOf(source.Object, pc)
 	}
+	return region, place
+}
+
+func (t *Thread) codeRegionAt(pc uint64) codeRegion {
+	region, place := t.placeAt(pc)
 	counts := &t.diary().mutableCode
 	if region.Immutable {
 		counts = &t.diary().immutableCode

@@ -1,6 +1,8 @@
 package proc
 
 import (
+	"math/bits"
+
 	"github.com/zeebo/xxh3"
 
 	"rookery/internal/abi"
@@ -33,6 +35,8 @@ type sharing struct {
 	madeThread bool
 	// handOffs are those since the last event.
 	handOffs   uint64
+	// sharers is how many other threads had pages of what its present call has unmapped.
+	sharers int
 	footprints footprints
 	mutexes    mutexes
 }
@@ -82,6 +86,7 @@ func (s *sharing) tell(e *event.Event) {
 	s.mutexes.noteCall(e)
 	e.HandOffs, e.Footprints, e.MadeThread = s.handOffs, s.footprints.finished, s.madeThread
 	s.handOffs, s.footprints.finished, s.madeThread = 0, nil, false
+	e.Sharers, s.sharers = s.sharers, 0
 }
 
 // newToken returns a number that nothing else on the chip has, but for chance.
@@ -95,13 +100,17 @@ func (s *Stride) exec(program string, ticks uint64) {
 	if s != nil {
 		s.started, s.sharing.space, s.sharing.mutexes = program, 0, nil
 		s.sharing.footprints.finish(ticks)
+		s.sampler = s.sampler.inherit(ticks)
 	}
 }
+
+// canShare reports whether a thread with a Stride has memory that another may use.
+func (t *Thread) canShare() bool { return t.Stride.sharing.space != 0 || t.Process.Space.SharesObjects() }
 
 // watchPages returns what the core is to tell of the pages that the thread uses next, or nil.
 func (t *Thread) watchPages() func(addr uint64, access riscv.Access) {
 	holders, space := &t.diary().holders, t.Process.Space
-	if t.Stride == nil || t.Stride.sharing.space == 0 && !space.SharesObjects() {
+	if t.Stride == nil || !t.canShare() {
 		holders.watched = nil
 		return nil
 	}
@@ -192,9 +201,16 @@ func (t *Thread) NoteUnmapping(addr, size uint64) {
 	first, count := addr/riscv.PageSize, (size+riscv.PageSize-1)/riscv.PageSize
 	h.watched = nil
 	// A vast range is a reservation, and is used from its start.
+	var holders uint64
 	for i := range min(count, mostHeldPages) {
-		delete(h.byPage, event.Page{Object: space, Index: first + i})
+		page := event.Page{Object: space, Index: first + i}
+		holders |= h.byPage[page]
+		delete(h.byPage, page)
 	}
+	if s := &t.Stride.sharing; s.bitOn == t.Task.Node.ID {
+		holders &^= s.bit
+	}
+	t.Stride.sharing.sharers = bits.OnesCount64(holders)
 }
 
 // trim keeps the holders within their bound.

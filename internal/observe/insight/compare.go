@@ -24,7 +24,12 @@ func WriteComparison(w io.Writer, a, b *Report) error {
 		if !failed {
 			factor = ratio(f.value, second[i].value)
 		}
-		t.add(f.name, f.text, second[i].text, factor)
+		if f.text == nil || second[i].text == nil {
+			factor = ""
+		}
+		if f.text != nil || second[i].text != nil {
+			t.add(f.name, cmp.Or(f.text, any("not modelled")), cmp.Or(second[i].text, any("not modelled")), factor)
+		}
 	}
 	if failed {
 		return writeTables(w, []*table{failures(a, b), t})
@@ -32,14 +37,14 @@ func WriteComparison(w io.Writer, a, b *Report) error {
 	instructions := func(n float64) string { return Grouped(uint64(n)) }
 	time := func(s float64) string { return seconds(s).String() }
 	identify := matchFunctions(a, b)
-	return writeTables(w, []*table{
+	return writeTables(w, append([]*table{
 		t, a.age("the first"), b.age("the second"), a.doubts("the first"), b.doubts("the second"),
 		changes("Time on cores, by program", "program", time, a.programTimes(), b.programTimes()),
 		changes("Instructions, by type of core"+asPlaced, "type", instructions, a.typeCounts(), b.typeCounts()),
 		changes("Instructions, by class", "class", instructions, a.counts(a.Classes, byName), b.counts(b.Classes, byName)),
 		changes("Instructions, by extension", "extension", instructions, a.counts(a.Extensions, byName), b.counts(b.Extensions, byName)),
 		changes("Instructions, by function", "function", instructions, a.functionCounts(identify), b.functionCounts(identify)),
-	})
+	}, cycleChanges(a, b, identify)...))
 }
 
 func failures(a, b *Report) *table {

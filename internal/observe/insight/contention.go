@@ -9,6 +9,7 @@ import "rookery/internal/kernel/proc"
 //   - The page serves one writer at a time, or all readers. If that is more than it has time for, they queue.
 //   - A mutex serves one thread at a time, likewise. Its page is counted apart from it.
 //   - It never gets worse than taking turns, with a transfer in each slice: the kernels let a core keep a hot page for that long.
+//     A design in which hot pages bounce has no such bound.
 
 // demand is what the threads that are on cores want of one page.
 type demand struct {
@@ -49,21 +50,28 @@ func (p *player) addDemand(f *footprint, sign int) {
 	}
 }
 
-// slowdown returns how many times longer than a cycle an instruction takes just now, and the page that is most to blame, if one is.
-func (p *player) slowdown(s *sharing, cycle float64) (factor float64, culprit *contestedPage) {
-	transfer := p.transfer / cycle
+// A slowdown says how many times longer than usual an instruction takes just now, how many pages it fetches, and which is most to blame, if one is.
+type slowdown struct {
+	factor, pages float64
+	culprit       *contestedPage
+}
+
+// slowdown takes the time of a page's transfer, in instructions.
+func (p *player) slowdown(s *sharing, transfer float64) slowdown {
 	byTurns := func(turns int) float64 { return float64(turns) * (1 + min(transfer/proc.Slice, 1)) }
-	handOffs := 1 + s.handOffs*transfer
-	if s.crowd > 0 {
-		handOffs = min(handOffs, byTurns(s.crowd))
+	handOffs := slowdown{factor: 1 + s.handOffs*transfer, pages: s.handOffs}
+	if s.crowd > 0 && !p.bounces && byTurns(s.crowd) < handOffs.factor {
+		handOffs = slowdown{factor: byTurns(s.crowd), pages: min(s.handOffs, float64(s.crowd)/proc.Slice)}
 	}
 	f := s.footprint
 	if f == nil {
-		return handOffs, nil
+		return handOffs
 	}
 	// From here on, times are in windows.
-	wait := transfer * float64(f.Windows) / float64(max(f.Instructions, 1))
-	waits, queue, worst, mostTurns := 0.0, 0.0, 0.0, 0
+	window := float64(max(f.Instructions, 1)) / float64(f.Windows)
+	wait := transfer / window
+	allMisses, queue, worst, mostTurns := 0.0, 0.0, 0.0, 0
+	var fight slowdown
 	for i, page := range f.contested {
 		all := p.demands[page.number]
 		if all.writers == 0 || all.writers+all.readers < 2 {
@@ -78,14 +86,18 @@ func (p *player) slowdown(s *sharing, cycle float64) (factor float64, culprit *c
 			misses, queued = 0, min(all.written, 1+page.written*float64(turns))
 		}
 		if harm := max(queued, 1+misses*wait); harm > worst {
-			worst, culprit = harm, &f.contested[i]
+			worst, fight.culprit = harm, &f.contested[i]
 		}
-		waits, queue, mostTurns = waits+misses*wait, max(queue, queued), max(mostTurns, turns)
+		allMisses, queue, mostTurns = allMisses+misses, max(queue, queued), max(mostTurns, turns)
+	}
+	fight.factor, fight.pages = max(1+allMisses*wait, queue), allMisses/window
+	if !p.bounces && byTurns(mostTurns) < fight.factor {
+		fight.factor, fight.pages = byTurns(mostTurns), min(fight.pages, 1.0/proc.Slice)
 	}
 	// Hand-offs, fetches and these misses are three views of the same transfers.
-	fight := min(max(1+waits, queue), byTurns(mostTurns)) - s.fetches*transfer
-	if fight <= handOffs {
-		return handOffs, nil
+	fight.factor, fight.pages = fight.factor-s.fetches*transfer, max(fight.pages-s.fetches, 0)
+	if fight.factor <= handOffs.factor {
+		return handOffs
 	}
-	return fight, culprit
+	return fight
 }

@@ -15,18 +15,19 @@ type belongings struct{ made, leftBehind uint64 }
 func (s *script) awaitFetches(t *thread, e *event.Event) {
 	b := &t.belongings
 	own := min(e.Fetches, b.leftBehind)
-	add := func(pages uint64, wait step) {
+	add := func(pages uint64, onlyAsRun bool, doubt doubts) {
 		if pages > 0 {
-			wait.delay, wait.call = float64(pages)*float64(s.costs.PageTransfer), s.usage.pageFaults()
+			wait := s.fetching(t, e, pages)
+			wait.onlyAsRun, wait.doubt = onlyAsRun, doubt
 			t.steps = append(t.steps, wait)
 		}
 	}
-	add(own, step{onlyAsRun: true})
+	add(own, true, 0)
 	// Threads that share memory would pay as much in hand-offs, had they run on one kernel.
 	if t.allowed.pinned() || t.layout.company.several() {
-		add(e.Fetches-own, step{})
+		add(e.Fetches-own, false, 0)
 	} else {
-		add(e.Fetches-own, step{doubt: doubtPlacement})
+		add(e.Fetches-own, false, doubtPlacement)
 	}
 	b.made, b.leftBehind = b.made+e.Faults, b.leftBehind-own
 	switch {

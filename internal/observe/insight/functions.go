@@ -15,7 +15,7 @@ import (
 
 // A directory finds the function at an offset of a file. It keeps the tables that were used last, within a bound.
 type directory struct {
-	read       func(image.Hash) []byte
+	read       func(image.Hash) debug.Reader
 	young, old map[fileKey]*functions
 	youngBytes int
 }
@@ -117,7 +117,7 @@ func (d *directory) of(key fileKey) *functions {
 		return f
 	}
 	var symbols debug.Symbols
-	if key.content != (image.Hash{}) && symbols.ReadAll(bytes.NewReader(d.read(key.content)).ReadAt) != nil {
+	if key.content != (image.Hash{}) && symbols.ReadAll(d.read(key.content)) != nil {
 		symbols = debug.Symbols{}
 	}
 	return d.add(key, symbols)

@@ -22,6 +22,8 @@ type futexKey struct {
 // A futex is what the calls have shown of one.
 type futex struct {
 	wake mark // the last
+	wokenAt int64 // on the host
+	barrier
 	// ordersWork says that it is no lock, or one that has been held for long.
 	ordersWork bool
 	// measured says that a footprint has shown it as a mutex.
@@ -44,13 +46,19 @@ func (s *script) beginFutex(t *thread, e *event.Event) {
 	f := s.futexOf(e)
 	if e.IsFutexWait() {
 		f.ordersWork = f.ordersWork || !e.IsLockWait()
+		if isPlainWait(e) {
+			f.arrive(t)
+		}
 		if foundNothing(e) {
 			t.vigil.futex, t.vigil.wake = e, f.wake
 		}
 		return
 	}
 	if e.Errno == 0 {
-		f.wake = t.sofar()
+		if wakesAll(e) {
+			f.open(t)
+		}
+		f.wake, f.wokenAt = t.sofar(), e.Began
 	}
 	if h := t.holding; h.futex == f {
 		t.holding = holding{}
@@ -78,8 +86,7 @@ func (s *script) wake(t *thread, e *event.Event) {
 		if h := &t.holding; h.futex == f {
 			h.waits, h.since = append(lastOf(h.waits, mostTries), t.sofar().count), e.Instructions
 		}
-		s.await(t, f.wake)
-		t.doubtLast(doubtOrder)
+		s.awaitWake(t, f)
 	case len(p.unjoined) > 0: // a thread's end wakes those who join it
 		for _, end := range p.unjoined {
 			s.await(t, end)

@@ -24,12 +24,16 @@ func (r *Report) WriteHTML(w io.Writer) error {
 	for id, u := range r.Cores {
 		fmt.Fprintf(&page, `<div title="%s, %s" style="--load:%.1f%%">%d</div>`, html.EscapeString(u.Type), percent(u.Load), 100*u.Load, id)
 	}
-	page.WriteString("</div><main>\n")
+	page.WriteString("</div>")
+	if r.Fabric != nil {
+		fmt.Fprintf(&page, "<h2>Load of each link</h2>%s", r.Fabric.picture(len(r.Cores)))
+	}
+	page.WriteString("<main>\n")
 	for _, t := range r.tables() {
-		if len(t.rows) < 2 {
+		if len(t.rows) < 2 || t.onlyText {
 			continue
 		}
-		fmt.Fprintf(&page, "<section><h2>%s</h2><table>\n", t.title)
+		fmt.Fprintf(&page, "<section><h2>%s</h2><table>\n", html.EscapeString(t.title))
 		for _, row := range t.rows {
 			page.WriteString("<tr>")
 			for _, cell := range row {

@@ -44,7 +44,7 @@ func (s *script) noteLayout(t *thread, e *event.Event) {
 		s.usage.countFault(l, e)
 	case e.Errno != 0:
 	case name == "execve" || name == "execveat":
-		*l, t.footprint = *s.newLayout(programName(e)), nil
+		*l, t.footprint, t.tempo, t.inPhases = *s.newLayout(programName(e)), nil, nil, false
 		l.files[0].Path = cmp.Or(e.Program, l.path)
 	case name == "openat":
 		l.opened[e.Result] = opened{e.Texts[0], e.Args[2]&abi.O_CREAT != 0}

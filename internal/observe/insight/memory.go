@@ -181,6 +181,7 @@ func (p *player) closeUp(c *convoy) {
 
 // inConvoy bounds what an actor is about to run by its lap, and says how many cycles each instruction takes. Within one quantum
 // of lockstep, threads run on the host in any order. So the first that they spend together may be one after the other.
+// Between barriers, they are taken to be side by side.
 func (p *player) inConvoy(a *actor, count uint64) (_ uint64, cycles float64) {
 	c := a.convoy
 	if c == nil || c.size == 1 {
@@ -188,7 +189,7 @@ func (p *player) inConvoy(a *actor, count uint64) (_ uint64, cycles float64) {
 	}
 	count = min(count, a.lapLeft)
 	a.lapLeft -= count
-	if c.together < proc.Quantum(uint64(p.now/p.cores[p.fastest[0]].cycle)) {
+	if !a.steps[a.next].inPhases && c.together < proc.Quantum(uint64(p.now/p.cores[p.fastest[0]].cycle)) {
 		return count, 2
 	}
 	return count, 1

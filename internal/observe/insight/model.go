@@ -7,12 +7,14 @@
 // the chip has. So the events are turned into a script of what each thread computed and waited for
 // (script.go, order.go), and that is played on the chip's cores (play.go):
 //
-//   - An instruction takes one cycle, and a core runs one thread at a time.
+//   - An instruction takes one cycle, or what its neighbours in a sample take on a core that has a model (tempo.go).
+//     A core runs one thread at a time.
 //   - A call that waited for another kernel takes one round trip, a migration one way, and a page one transfer.
+//     On a chip with a fabric, each of their messages is sent over that (exchange.go).
 //   - The kernels' own work takes the chip file's cycles (kernelwork.go).
 //   - Threads on different cores wait for the pages that they share, even if the run had them on one (sharing.go).
 //   - A thread that waits for another goes on no earlier than that one got to what it waited for.
-//     A lock that is held only briefly is always free (futex.go).
+//     A lock that is held only briefly is always free (futex.go), and a barrier opens when all have come (barrier.go).
 //   - A sleep takes as long as it asked for. A loop of timeouts lasts until what it waited for (sleep.go).
 //
 // Where the kernels put a thread depends on the host's timing. So the script is played twice: with
@@ -63,6 +65,7 @@ type Model struct {
 	playAt     int                  // so many halves
 	woken      recent[int32, int64] // when each thread last was
 	failure    error
+	path *chain // the critical one
 }
 
 // ErrModel is for a bug in the model, after which it has no result. That must cost the job nothing else.
@@ -87,12 +90,33 @@ type half struct {
 // NewModel begins a job whose first program has that name. It writes a timeline as it goes, unless that is nil.
 func NewModel(d config.Description, program string, timeline io.Writer) *Model {
 	u := newUsage(d, timeline)
-	m := &Model{chip: d, script: newScript(program, d, u), stage: newStage(d, u), usage: u}
+	s := newScript(program, d, u)
+	m := &Model{chip: d, script: s, stage: newStage(d, u, s.timer), usage: u}
 	m.setPart(partEvents)
 	return m
 }
 
 func (m *Model) setPart(events int) { m.partEvents, m.playAt = events, 4*events }
+
+// Needs says what a chip's model wants to be told of a job.
+func Needs(d config.Description) (detail event.Detail) {
+	if len(d.Paces()) > 0 {
+		detail |= event.WithSamples
+	}
+	if d.HasFabric() {
+		detail |= event.WithMessages
+	}
+	return detail
+}
+
+// AddSamples takes those of a batch, before its events. The profile must have been given the batch, for its symbols.
+func (m *Model) AddSamples(samples []event.Sample, p *Profile) {
+	if m.failure == nil {
+		defer contain(&m.failure)
+		m.script.timer.profile = p
+		m.failure = m.script.timer.add(samples)
+	}
+}
 
 // Add takes events in about the order in which they ended.
 func (m *Model) Add(events []event.Event) {
@@ -111,6 +135,9 @@ func (m *Model) Add(events []event.Event) {
 		m.held = append(m.held, half{e.Ended, &e, true, e.Ended == woken})
 	}
 	if len(m.held) < m.playAt {
+		return
+	}
+	if m.failure = m.script.timer.flush(); m.failure != nil {
 		return
 	}
 	part := 2 * m.partEvents
@@ -160,9 +187,12 @@ func (m *Model) Finish() (err error) {
 		return m.failure
 	}
 	defer contain(&err)
+	if err := m.script.timer.flush(); err != nil {
+		return err
+	}
 	m.write(len(m.held), false)
 	end := m.stage.playLast(m.script.takePart(true))
-	m.WellPlaced, m.AsRun = end(playing{byModel, 0}), end(playing{asRun, 0})
-	m.Unsound = unsound(m.script.doubted(), func(flipped doubts) float64 { return end(playing{byModel, flipped}) })
+	m.WellPlaced, m.AsRun, m.path = end(billed).time, end(playing{asRun, 0}).time, end(billed).path
+	m.Unsound = unsound(m.script.doubted(), func(flipped doubts) float64 { return end(playing{byModel, flipped}).time })
 	return m.usage.timeline.close()
 }

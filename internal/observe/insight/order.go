@@ -32,6 +32,8 @@ func (s *script) process(pid int32) *process { return obtain(&s.processes, pid) 
 func (s *script) cause(t *thread, e *event.Event) {
 	if nameOf(e) == "futex" {
 		s.beginFutex(t, e)
+	} else if e.Kind == event.Poll {
+		s.beginPolling(t, e)
 	}
 	if e.Errno != 0 {
 		return
@@ -89,7 +91,7 @@ func (s *script) fork(t *thread, e *event.Event) {
 // effect makes a thread wait, as an event ends, for what it took.
 func (s *script) effect(t *thread, e *event.Event) {
 	p, name := t.process, nameOf(e)
-	t.cross(e, s.latency, float64(s.costs.PageTransfer))
+	s.cross(t, e)
 	for _, end := range t.unmet {
 		t.wait(step{after: end, doubt: doubtUnseen})
 	}

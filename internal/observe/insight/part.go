@@ -95,6 +95,9 @@ type playing struct {
 	flipped   doubts
 }
 
+// billed is the playing that gives the modelled time.
+var billed = playing{byModel, 0}
+
 // playings are all that the report may need.
 var playings = func() []playing {
 	all := []playing{{asRun, 0}, {byModel, 0}, {byModel, leastTime}, {byModel, doubtUnseen | doubtMemory}, {byModel, doubtRelay}}
@@ -114,6 +117,7 @@ var playings = func() []playing {
 type stage struct {
 	chip  config.Description
 	usage *usage
+	timer *timer
 	ends  []ending
 }
 
@@ -121,10 +125,11 @@ type stage struct {
 type ending struct {
 	time  float64
 	cores []float64
+	path *chain // that leads to that step, in the playing that is billed
 }
 
-func newStage(d config.Description, u *usage) *stage {
-	return &stage{chip: d, usage: u, ends: make([]ending, len(playings))}
+func newStage(d config.Description, u *usage, t *timer) *stage {
+	return &stage{chip: d, usage: u, timer: t, ends: make([]ending, len(playings))}
 }
 
 // alike returns the first of the playings that differs from how only in doubts that no step has had.
@@ -159,20 +164,23 @@ func (s *stage) playAll(p *part) error {
 		played := players[p.alike(how)]
 		s.ends[i] = played.ending
 		for _, t := range p.tallies {
-			t.at[i] = max(t.at[i], played.counters[t.index].at)
+			c := played.counters[t.index]
+			if t.at[i] = max(t.at[i], c.at); how == billed && t.at[i] == c.at {
+				t.path = c.path
+			}
 		}
 	}
 	p.forget()
 	return nil
 }
 
-// playLast returns a function that gives the job's time in one of the playings.
-func (s *stage) playLast(p *part) func(playing) float64 {
-	times := map[int]float64{}
-	return func(how playing) float64 {
+// playLast returns a function that gives the job's end in one of the playings.
+func (s *stage) playLast(p *part) func(playing) ending {
+	times := map[int]ending{}
+	return func(how playing) ending {
 		i := p.alike(how)
 		if _, known := times[i]; !known {
-			times[i] = s.play(p, i).ending.time
+			times[i] = s.play(p, i).ending
 		}
 		return times[i]
 	}

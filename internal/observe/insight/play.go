@@ -5,7 +5,9 @@ import (
 	"container/heap"
 	"slices"
 
+	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/observe/fabric"
 )
 
 // placement says who chooses the core of a thread that is not pinned.
@@ -26,6 +28,8 @@ type player struct {
 	usage    *usage   // if it is to be told
 	bill     *bill    // likewise
 	transfer float64  // of a page, in nanoseconds
+	traffic *traffic // decides that instead, if there is a fabric
+	bounces bool // hot pages do
 	demands  []demand // by contested page
 	omitted  doubts   // steps with one of these take no time
 	now      float64
@@ -45,11 +49,15 @@ type player struct {
 type counter struct {
 	count int
 	at    float64
+	path *chain
 }
 
 type core struct {
 	cycle float64 // in nanoseconds
+	pace int // an index of the chip's, or -1
 	runs  *actor
+	// interrupted is how long messages have taken from that, beyond when it is due.
+	interrupted float64
 	ready []*actor // for this core only
 }
 
@@ -63,6 +71,9 @@ type actor struct {
 	computed   uint64 // in all
 	credit     uint64 // what is left of its slice
 	core       int    // that it is on, or -1
+	lastCore int // that it was on, or noCore
+	company *company // that it was in then
+	walk walk
 	since      float64
 	turn       uint64
 	due        float64
@@ -79,10 +90,10 @@ func (s *stage) play(part *part, playing int) *player {
 	p := &player{
 		playing: playing, placement: how.placement, omitted: (how.flipped ^ guesses) &^ doubtOrder,
 		counters: make([]counter, len(part.tallies)), passed: make([]bool, part.marks), waiting: make([]*actor, part.marks),
-		transfer: float64(s.chip.ModelCosts().PageTransfer), demands: make([]demand, part.contested),
+		transfer: float64(s.chip.ModelCosts().PageTransfer), demands: make([]demand, part.contested), bounces: s.chip.OS.HotPages == config.Bounce,
 	}
-	if how.placement == byModel && how.flipped == 0 {
-		p.bill = &s.usage.bill
+	if how == billed {
+		p.bill, p.ending.time, p.ending.path = &s.usage.bill, before.time, before.path
 	}
 	if how.placement == asRun {
 		p.usage = s.usage
@@ -91,10 +102,18 @@ func (s *stage) play(part *part, playing int) *player {
 		p.convoys = map[*company]*convoy{}
 	}
 	p.ending.cores = make([]float64, s.chip.Kernels())
-	for id := range s.chip.Kernels() {
-		p.cores, p.fastest = append(p.cores, core{cycle: 1e9 / float64(s.chip.Core(id).Clock)}), append(p.fastest, id)
+	for _, c := range s.chip.Cores {
+		one := core{cycle: 1e9 / float64(c.Clock), pace: slices.Index(s.timer.paces, config.Pace{Timing: c.Timing, Clock: c.Clock})}
+		for range c.Count {
+			p.cores, p.fastest = append(p.cores, one), append(p.fastest, len(p.cores))
+		}
 	}
-	slices.SortStableFunc(p.fastest, func(a, b int) int { return cmp.Compare(p.cores[a].cycle, p.cores[b].cycle) })
+	usual := tempoOf(s.timer.all)
+	instruction := func(id int) float64 { return p.cores[id].cycle * usual.at(p.cores[id].pace) }
+	slices.SortStableFunc(p.fastest, func(a, b int) int { return cmp.Compare(instruction(a), instruction(b)) })
+	if s.chip.HasFabric() {
+		p.connect(fabric.New(s.chip))
+	}
 	for id, busyUntil := range before.cores {
 		p.cores[id].runs = &actor{core: id}
 		p.resumeAt(p.cores[id].runs, busyUntil)
@@ -107,7 +126,9 @@ func (s *stage) play(part *part, playing int) *player {
 		p.now = a.due
 		p.advance(a)
 	}
-	p.ending.time = max(before.time, p.now)
+	if p.ending.time = max(before.time, p.now); p.bill != nil && p.traffic != nil {
+		s.usage.traffic.add(p.traffic.Network)
+	}
 	return p
 }
 
@@ -118,11 +139,12 @@ const lightTurn = 2_000_000
 // each time that it is woken. It then waits only for what woke it, and for the last turn that did real work.
 func (p *player) cast(t *thread, anyOrder bool) {
 	steps, played := t.inPart(), t.progress.played
-	a := &actor{thread: t, after: mark{&t.progress, played}, computed: t.computed, core: -1}
+	a := &actor{thread: t, after: mark{&t.progress, played}, computed: t.computed, core: -1, lastCore: noCore}
+	a.walk.leg.tid = t.tid
 	computed, slept := a.computed, false
 	for i := range steps {
 		if anyOrder && steps[i].doubt == doubtOrder && i > 0 {
-			next := &actor{thread: t, after: a.after, next: i, computed: computed, core: -1}
+			next := &actor{thread: t, after: a.after, next: i, computed: computed, core: -1, lastCore: noCore}
 			if slept || computed-a.computed >= lightTurn || a.next == 0 {
 				next.after.count = played + i
 			}
@@ -144,6 +166,14 @@ func (p *player) resumeAt(a *actor, when float64) {
 
 // advance takes a thread through its steps, until one of them needs time.
 func (p *player) advance(a *actor) {
+	if a.walk.reach(p.now); a.core >= 0 && p.cores[a.core].interrupted > 0 {
+		c := &p.cores[a.core]
+		if length := c.interrupted; a.thread != nil {
+			c.interrupted = 0
+			p.delay(a, awaitingMessages, p.now+length)
+			return
+		}
+	}
 	if a.after != (mark{}) {
 		if p.awaits(a, a.after) {
 			return
@@ -156,15 +186,8 @@ func (p *player) advance(a *actor) {
 		case s.doubt&p.omitted != 0, s.onlyAsRun && p.placement == byModel:
 		case p.awaits(a, s.after):
 			return
-		case s.delay > 0 && !a.delayed && (s.unless == mark{} || !p.reached(s.unless)):
-			if p.leaveCore(a); s.sleeps {
-				p.leaveConvoy(a)
-			}
-			a.delayed = true
-			if p.bill != nil && s.call != nil && s.call.Name == PageFault {
-				p.bill.stalled += s.delay
-			}
-			p.resumeAt(a, p.now+s.delay)
+		case (s.delay > 0 || s.exchange != nil) && !a.delayed && (s.unless == mark{} || !p.reached(s.unless)):
+			p.beginDelay(a, s)
 			return
 		case a.done < s.instructions+s.kernelCycles:
 			if p.mayRun(a, s.company) {
@@ -177,13 +200,36 @@ func (p *player) advance(a *actor) {
 		case s.leaves:
 			p.usage.timeline.move(a.thread, int(s.kernel), p.now)
 		}
-		p.pass(&a.progress, a.next)
+		p.pass(a, &a.progress, a.next)
 		if s.counts != nil {
-			p.pass(s.counts, p.counters[s.counts.index].count)
+			p.pass(a, s.counts, p.counters[s.counts.index].count)
 		}
 	}
 	p.leaveCore(a)
 	p.leaveConvoy(a)
+	if p.bill != nil && a.stop > 0 && p.now >= p.ending.time {
+		p.ending.time, p.ending.path = p.now, a.walk.sofar()
+	}
+}
+
+// beginDelay takes a thread off its core for a step's delay, or its exchange.
+func (p *player) beginDelay(a *actor, s *step) {
+	what, end := awaitingMessages, p.now+s.delay
+	if p.leaveCore(a); s.exchange != nil {
+		end = p.exchange(a, s)
+	}
+	if a.delayed = true; s.sleeps {
+		what = sleeping
+		p.leaveConvoy(a)
+	} else if p.bill != nil && s.call != nil && s.call.Name == PageFault {
+		what, p.bill.stalled = awaitingPages, p.bill.stalled+end-p.now
+	}
+	p.delay(a, what, end)
+}
+
+func (p *player) delay(a *actor, what occupation, end float64) {
+	a.walk.doing = what
+	p.resumeAt(a, end)
 }
 
 // locate returns a mark's place in this part, or else -1 and its time in an earlier one. A mark of a later part stands for the
@@ -211,6 +257,7 @@ func (p *player) awaits(a *actor, m mark) bool {
 	p.leaveCore(a)
 	p.leaveConvoy(a)
 	if place, time := p.locate(m); place < 0 {
+		a.walk.follow(m.tally.path, time)
 		p.resumeAt(a, time)
 	} else {
 		a.before, p.waiting[place] = p.waiting[place], a
@@ -218,15 +265,20 @@ func (p *player) awaits(a *actor, m mark) bool {
 	return true
 }
 
-// pass reaches the nth of a tally's marks in this part.
-func (p *player) pass(t *tally, nth int) {
-	p.counters[t.index] = counter{p.counters[t.index].count + 1, p.now}
+// pass has an actor reach the nth of a tally's marks in this part.
+func (p *player) pass(by *actor, t *tally, nth int) {
+	var path *chain
+	if p.bill != nil && (p.waiting[t.first+nth] != nil || t.played+nth+1 == t.total) {
+		path = by.walk.sofar()
+	}
+	p.counters[t.index] = counter{p.counters[t.index].count + 1, p.now, path}
 	p.passed[t.first+nth] = true
 	var waiters []*actor
 	for a := p.waiting[t.first+nth]; a != nil; a = a.before {
 		waiters = append(waiters, a)
 	}
 	for _, a := range slices.Backward(waiters) {
+		a.walk.follow(path, p.now)
 		p.resumeAt(a, p.now)
 	}
 }
@@ -278,7 +330,7 @@ func (a *actor) mayUse(core int) bool { return a.steps[a.next].allowed.has(core)
 func (p *player) leaveCore(a *actor) {
 	if id := a.core; id >= 0 {
 		p.use(a, nil)
-		a.core, p.cores[id].runs, p.ending.cores[id] = -1, nil, p.now
+		a.core, p.cores[id].runs, p.cores[id].interrupted, p.ending.cores[id] = -1, nil, 0, p.now
 		p.fill(id)
 	}
 }
@@ -310,32 +362,50 @@ func (p *player) compute(a *actor) {
 	s := &a.steps[a.next]
 	left := s.instructions - min(a.done, s.instructions)
 	most := min(s.instructions+s.kernelCycles-a.done, a.credit)
-	cycle, slowdown := p.cores[a.core].cycle, 1.0
-	var culprit *contestedPage
+	cycle, slow, holder := p.cores[a.core].cycle, slowdown{factor: 1}, noCore
+	instruction := cycle * s.tempo.at(p.cores[a.core].pace)
+	if a.lastCore, a.company = a.core, s.company; p.traffic != nil {
+		p.traffic.seat(s.company, a.core)
+	}
 	if s.sharing == nil {
 		p.use(a, nil)
 	} else {
 		p.use(a, s.sharing.footprint)
-		slowdown, culprit = p.slowdown(s.sharing, cycle)
+		transfer := p.transfer
+		if p.traffic != nil {
+			holder = p.traffic.partner(s.company, a.core, len(p.cores))
+			transfer = p.traffic.RoundTrip(a.core, holder, pageMessage)
+		}
+		slow = p.slowdown(s.sharing, transfer/instruction)
 		if a.using != nil && len(a.using.contested) > 0 {
 			most = min(most, contestedChunk, leastContestedChunk+a.done/4)
 		}
 	}
-	count, cycles := p.inConvoy(a, most)
+	count, turns := p.inConvoy(a, most)
 	instructions := min(count, left)
 	a.done, a.computed, a.credit = a.done+count, a.computed+instructions, a.credit-count
 	// Threads that take turns with a page already run one after the other.
-	busy := float64(count) * cycles * cycle
-	stalled := float64(instructions) * max(slowdown-cycles, 0) * cycle
-	end := p.now + busy + stalled
+	own, kernel := float64(instructions)*instruction*turns, float64(count-instructions)*cycle*turns
+	stalled := float64(instructions) * max(slow.factor-turns, 0) * instruction
+	end := p.now + own + kernel + stalled
+	if holder != noCore && slow.pages > 0 {
+		p.traffic.Now = p.now
+		came := p.traffic.fetch(a.core, holder, float64(instructions)*slow.pages, p.now, end-p.now)
+		stalled, end = stalled+came-end, came
+	}
 	p.resumeAt(a, end)
 	if p.usage != nil {
 		p.usage.countSpan(a.core, instructions, stalled, span{p.now, end, a.thread, s.program})
 	}
 	if p.bill != nil {
-		s.program.Seconds += busy / 1e9
-		p.bill.kernel += float64(count-instructions) * cycle
-		p.bill.addStall(stalled, a.using, culprit)
+		s.program.Seconds += (own + kernel) / 1e9
+		p.bill.kernel += kernel
+		p.bill.addStall(stalled, a.using, slow.culprit)
+		a.walk.reach(p.now)
+		a.walk.run(s.program)
+		a.walk.spend(computing, own)
+		a.walk.spend(inKernel, kernel)
+		a.walk.spend(awaitingPages, stalled)
 	}
 }
 

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
 
-const caveat = "Times are from a model, not from a chip: one instruction a cycle, a round trip for each wait on another kernel, " +
-	"the chip file's costs for the kernels' work and for pages, and no caches. Waits for shared pages are estimated from samples. " +
+const caveat = "Times are from a model, not from a chip: one instruction a cycle on cores that have no model, " +
+	"a round trip for each wait on another kernel if there is no fabric, and the chip file's costs for the kernels' work. " +
+	"Cycles and waits for shared pages are estimated from samples. " +
 	"For the modelled time, threads that are not pinned take idle cores, " +
 	"and those that have run longest the fastest. Loads and waits are with threads where this run put them, which varies from run to run."
 
@@ -23,6 +25,7 @@ const asPlaced = ", with threads where the run put them"
 type table struct {
 	title string
 	rows  [][]string
+	onlyText bool // a page has a picture in its place
 }
 
 func (t *table) add(cells ...any) {
@@ -40,7 +43,7 @@ func (t *table) addMore(rows int) {
 	}
 }
 
-// A figure is one line of a summary.
+// A figure is one line of a summary. It has no text if the report has nothing of the kind.
 type figure struct {
 	name  string
 	value float64
@@ -89,7 +92,7 @@ func (r *Report) figures() []figure {
 		}
 		return figure{name, value, seconds(value)}
 	}
-	return []figure{
+	return append([]figure{
 		{"modelled time", r.ModelledSeconds, r.modelledTime()},
 		modelled("  kernels' work, all threads", r.KernelSeconds), modelled("  waits for pages, all threads", r.PageSeconds),
 		{"as this run placed threads", r.AsRunSeconds, seconds(r.AsRunSeconds)},
@@ -99,7 +102,7 @@ func (r *Report) figures() []figure {
 		count("of them across kernels", c.CrossKernelChanges), count("migrations", c.Migrations),
 		count("page transfers, whole chip", c.PageTransfers), count("messages, whole chip", c.Messages),
 		{"time on the host", r.WallSeconds, seconds(r.WallSeconds)},
-	}
+	}, r.Fabric.figures()...)
 }
 
 func (r *Report) tables() []*table {
@@ -108,7 +111,9 @@ func (r *Report) tables() []*table {
 	summary.add("command", strings.Join(r.Command, " "))
 	summary.add("exit status", r.exitStatus())
 	for _, f := range r.figures() {
-		summary.add(f.name, f.text)
+		if f.text != nil {
+			summary.add(f.name, f.text)
+		}
 	}
 	types.add("type", "clock", "cores", "used", "instructions", "load")
 	for _, u := range r.Types {
@@ -150,11 +155,15 @@ func (r *Report) tables() []*table {
 			cores.add(id, u.Type, Grouped(u.Instructions), percent(u.Load))
 		}
 	}
-	return []*table{
-		summary, r.doubts("the"), shared, types, programs, r.shares("Functions", "function", r.Functions),
+	var cycles []*table
+	for i := range r.Cycles {
+		cycles = append(cycles, r.Cycles[i].table(r))
+	}
+	return slices.Concat([]*table{summary, r.doubts("the"), shared}, r.CriticalPath.tables(), r.Fabric.tables(len(r.Cores)), cycles, []*table{
+		types, programs, r.shares("Functions", "function", r.Functions),
 		r.shares("Instructions, by class", "class", r.Classes), r.shares("Instructions, by extension", "extension", r.Extensions),
 		calls, r.causes(), pages, cores,
-	}
+	})
 }
 
 func (r *Report) shares(title, heading string, list []Share) *table {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/pprof/profile"
 
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/storage/image"
 )
@@ -46,8 +47,8 @@ const (
 	notReceived = "(not received)"
 )
 
-// NewProfile takes a function that returns an immutable file, or nil.
-func NewProfile(read func(image.Hash) []byte) *Profile {
+// NewProfile takes a function that returns a reader of an immutable file.
+func NewProfile(read func(image.Hash) debug.Reader) *Profile {
 	return &Profile{mix: event.Mix{}, sites: map[site]uint64{}, directory: directory{read: read}, unnamed: map[uint64][]placedCounts{}}
 }
 
@@ -89,13 +90,26 @@ func (p *Profile) release(version uint64) {
 	delete(p.unnamed, version)
 }
 
-// attribute adds counts to their functions. One block may run through several.
-func (p *Profile) attribute(place event.Place, counts []event.Count) {
+func (p *Profile) functionsOf(place event.Place) *functions {
 	key := fileKey{content: place.Content}
 	if naming := p.tables.get(place.Version); naming != nil {
 		key.table = naming.Table
 	}
-	functions, byIndex := p.directory.of(key), map[int]uint64{}
+	return p.directory.of(key)
+}
+
+// site takes the index of one of a place's functions, or noFunction.
+func (f *functions) site(place event.Place, index int) site {
+	at := site{program: path.Base(place.Program), file: place.Path}
+	if index != noFunction {
+		at.symbol, at.source = string(f.symbols.Name(f.list[index])), f.source(index)
+	}
+	return at
+}
+
+// attribute adds counts to their functions. One block may run through several.
+func (p *Profile) attribute(place event.Place, counts []event.Count) {
+	functions, byIndex := p.functionsOf(place), map[int]uint64{}
 	for _, rest := range counts {
 		for rest.Starts != 0 {
 			index, last := functions.at(rest.Offset + 2*uint64(bits.TrailingZeros64(rest.Starts)))
@@ -106,10 +120,7 @@ func (p *Profile) attribute(place event.Place, counts []event.Count) {
 		}
 	}
 	for _, index := range slices.Sorted(maps.Keys(byIndex)) {
-		at := site{program: path.Base(place.Program), file: place.Path}
-		if index != noFunction {
-			at.symbol, at.source = string(functions.symbols.Name(functions.list[index])), functions.source(index)
-		}
+		at := functions.site(place, index)
 		if _, known := p.sites[at]; !known && (len(p.sites) >= mostSites || p.siteBytes >= mostSiteBytes) {
 			at = site{program: others, symbol: others}
 		} else if !known {

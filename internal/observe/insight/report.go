@@ -41,6 +41,10 @@ type Report struct {
 	ChipWide []string `json:"chip_wide"`
 	// Unsound is empty, unless ModelledSeconds may depend on the host by more than a tenth.
 	Unsound []Doubt `json:"unsound,omitempty"`
+	// Cycles is empty unless cores have a model, and Fabric is nil unless the chip has one. Releases before 0.4.0 had no CriticalPath.
+	Cycles []CoreCycles `json:"cycles,omitempty"`
+	Fabric *FabricUse `json:"fabric,omitempty"`
+	CriticalPath *CriticalPath `json:"critical_path,omitempty"`
 	// Types has a Use for each type of core, and Cores one for each core.
 	Types []Use `json:"core_types"`
 	Cores []Use `json:"cores"`
@@ -58,7 +62,7 @@ type Report struct {
 	Exact bool `json:"exact_counts"`
 }
 
-// Use tells how much of some equal cores the job used. An instruction is a cycle.
+// Use tells how much of some equal cores the job used.
 type Use struct {
 	Type         string       `json:"type"`
 	Clock        config.Hertz `json:"clock"`
@@ -94,7 +98,7 @@ type Page struct {
 	Kernels int    `json:"kernels"`
 }
 
-// Report fills in all but a Profile's part, and what only the client knows: Command, Status, WallSeconds, Counters and ChipWide.
+// Report fills in all but the Cycles, a Profile's part, and what only the client knows: Command, Status, WallSeconds, Counters and ChipWide.
 // read returns a reader of a program or library of the job's, or nil.
 func (m *Model) Report(read func(path string) debug.Reader) Report {
 	u := m.usage
@@ -106,6 +110,9 @@ func (m *Model) Report(read func(path string) debug.Reader) Report {
 		Programs: worst(u.programs, len(u.programs), func(a, b *Program) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), cmp.Compare(b.Name, a.Name)) }),
 	}
 	r.Costs, r.KernelSeconds, r.PageSeconds, r.SharedPages = new(m.chip.ModelCosts()), u.bill.kernel/1e9, u.bill.stalled/1e9, u.bill.worstPages(read)
+	if r.CriticalPath = m.path.finished(); m.chip.HasFabric() {
+		u.traffic.describe(&r, m.chip, m.WellPlaced)
+	}
 	r.Programs = slices.DeleteFunc(r.Programs, func(p Program) bool { return p.Seconds == 0 })
 	for _, t := range m.chip.Cores {
 		all := Use{Type: t.Type, Clock: t.Clock, Count: t.Count}

@@ -16,6 +16,9 @@ type script struct {
 	program string
 	latency float64
 	costs   config.Costs
+	os config.OS
+	hasFabric bool
+	timer *timer
 	cores   int
 	usage   *usage
 	active  []*thread // that have steps to be played
@@ -49,6 +52,8 @@ type tally struct {
 	index, first int
 	// at is when it came to played, in each of the playings.
 	at []float64
+	// path is what led to that, in the one that is billed.
+	path *chain
 }
 
 // A mark is the moment when a tally reaches a count. The zero mark is the job's start.
@@ -57,12 +62,14 @@ type mark struct {
 	count int
 }
 
-// A step waits for a mark, then for a delay, and then computes: first its instructions, and then the kernel's cycles.
+// A step waits for a mark, then for a delay or an exchange, and then computes: first its instructions, and then the kernel's cycles.
 type step struct {
 	after        mark
 	delay        float64
 	unless       mark // if this is set and has been reached, there is no delay
+	exchange *exchange
 	instructions uint64
+	tempo *tempo
 	kernelCycles uint64
 	sharing      *sharing // nil if it shares no pages
 	counts       *tally   // another that counts it, besides its thread's progress
@@ -74,6 +81,7 @@ type step struct {
 	leaves       bool   // that kernel afterwards
 	sleeps       bool   // its delay is a sleep
 	onlyAsRun    bool   // it takes no time where the model places threads
+	inPhases bool // as its thread was
 	doubt        doubts
 }
 
@@ -90,6 +98,8 @@ type thread struct {
 	layout       *layout
 	instructions uint64
 	footprint    *footprint // the latest
+	tempo *tempo // likewise
+	peer int // the kernel that its pages have last come from, or noCore
 	belongings   belongings
 	endsBefore   int // the script's ends, at its last event
 	allowed      *coreSet
@@ -108,6 +118,8 @@ type thread struct {
 	filled         bool // its present write may have found no room
 	vigil          vigil
 	holding        holding
+	polling polling
+	inPhases bool // it has come to a barrier
 	clockRead      *event.Event // the last, unless it has slept since
 	looks          int          // calls in a row that only looked
 	executedBefore uint64       // the script's count, when its last event began
@@ -117,7 +129,10 @@ type thread struct {
 }
 
 func newScript(program string, d config.Description, u *usage) *script {
-	return &script{program: program, latency: float64(d.MessageLatency()), costs: d.ModelCosts(), cores: d.Kernels(), usage: u, byTID: map[int32]*thread{}}
+	return &script{
+		program: program, latency: float64(d.MessageLatency()), costs: d.ModelCosts(), os: d.ModelOS(), hasFabric: d.HasFabric(), timer: newTimer(d),
+		cores: d.Kernels(), usage: u, byTID: map[int32]*thread{},
+	}
 }
 
 // add takes the halves of events in the order of their times.
@@ -147,7 +162,7 @@ func (s *script) activate(t *thread) {
 }
 
 func (s *script) newThread(l *layout, after mark) *thread {
-	t := &thread{layout: l, steps: []step{{after: after}}, part: s.parts, endsBefore: s.ends}
+	t := &thread{layout: l, steps: []step{{after: after}}, part: s.parts, endsBefore: s.ends, peer: noCore}
 	t.progress.owner = t
 	s.activate(t)
 	return t
@@ -178,7 +193,9 @@ func (s *script) threadOf(e *event.Event) *thread {
 // end forgets all of a thread that could keep others alive.
 func (s *script) end(t *thread) {
 	t.ended, t.creator, t.vigil, t.holding, t.hunches = true, nil, vigil{}, holding{}, nil
+	t.polling = polling{}
 	delete(s.byTID, t.tid)
+	s.timer.coming.remove(t.tid)
 	s.ends++
 	if t.tid != t.pid {
 		s.processes.remove(t.tid)
@@ -193,13 +210,16 @@ func (s *script) end(t *thread) {
 // compute adds the instructions that came before an event.
 func (s *script) compute(t *thread, e *event.Event) {
 	count := e.Instructions - min(t.instructions, e.Instructions)
-	t.instructions += count
+	tempo, polled := s.timer.tempoUntil(t, t.instructions, t.instructions+count), min(e.Polled, count)
+	t.instructions, count = t.instructions+count, count-polled
+	s.addPolling(t, e, count, polled)
 	s.noteMissedWake(t)
 	s.awaitResumption(t)
 	s.keepBehind(t, count)
 	s.awaitFetches(t, e)
 	l, first := t.layout, len(t.steps)
-	work := t.followNews(step{instructions: count, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel}, e.Began)
+	work := step{instructions: count, tempo: tempo, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel, inPhases: t.inPhases}
+	work = t.followNews(work, e.Began)
 	work.leaves, work.kernelCycles = e.Kind == event.Leave, kernelCycles(s.costs, e)
 	t.steps = append(t.steps, work)
 	s.addSharing(t, e, first, count)
@@ -236,24 +256,6 @@ func (t *thread) wait(s step) {
 }
 
 func (t *thread) doubtLast(d doubts) { t.steps[len(t.steps)-1].doubt = d }
-
-// cross adds the time that an event's messages took.
-func (t *thread) cross(e *event.Event, latency, transfer float64) {
-	var s step
-	if e.Kind == event.Fault {
-		s.delay = transfer
-	} else if e.Crossed {
-		s.delay = 2 * latency
-	} else if e.Kind == event.Leave {
-		s.delay = latency
-	} else {
-		return
-	}
-	if !t.allowed.pinned() {
-		s.doubt = doubtPlacement
-	}
-	t.wait(s)
-}
 
 // awaitTimer adds a wait whose length is known only by the host's clock.
 func (t *thread) awaitTimer(length int64) {

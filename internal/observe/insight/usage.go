@@ -20,6 +20,7 @@ type usage struct {
 	pages        map[pageKey]*wantedPage
 	timeline     *timeline
 	bill         bill
+	traffic trafficBill
 }
 
 const (
@@ -48,7 +49,7 @@ func newUsage(d config.Description, timeline io.Writer) *usage {
 	return &usage{
 		busy: make([]float64, d.Kernels()), instructions: make([]uint64, d.Kernels()), timeline: newTimeline(d, timeline),
 		programs: map[string]*Program{}, calls: map[string]*Call{}, pages: map[pageKey]*wantedPage{},
-		bill: bill{pages: map[pageKey]*billedPage{}},
+		bill: bill{pages: map[pageKey]*billedPage{}}, traffic: newTrafficBill(d),
 	}
 }
 

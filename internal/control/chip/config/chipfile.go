@@ -62,18 +62,18 @@ func Load(path string) (Description, error) {
 
 // Parse reads the text of a chip file.
 func Parse(text string) (d Description, err error) {
-	// These are the keys whose zero value in a Description would pass for "not given".
-	var given struct {
-		Durability *string
-		Failures   *int
-		Cores      []struct{ VLEN *int }
+	var given givenKeys
+	if err := decodeStrictly(text, &given, func() (any, error) { return &d, d.setDefaults(given) }); err != nil {
+		return d, err
 	}
-	d.Costs = new(defaultCosts) // the file may give only some
-	if err := decodeStrictly(text, &d, &given); err != nil {
+	if err := d.OS.check(); err != nil {
 		return d, err
 	}
 	if *d.Costs == defaultCosts {
 		d.Costs = nil
+	}
+	if d.OS == defaultOS {
+		d.OS = OS{}
 	}
 	if given.Durability != nil {
 		if d.Durability, err = ParseDurability(*given.Durability); err != nil {
@@ -90,8 +90,39 @@ func Parse(text string) (d Description, err error) {
 			c.VLEN = c.ISA.leastVLEN()
 		}
 		c.Agnostic, c.VL = unlessDefault(c.Agnostic, "undisturbed"), unlessDefault(c.VL, "full")
+		if c.Model = strings.ToLower(strings.TrimSpace(c.Model)); c.Model == simpleModel && c.Timing == models()[simpleModel] {
+			c.Timing = Timing{}
+		}
 	}
-	return d, cmp.Or(d.Check(), d.checkFile())
+	if err := d.Check(); err != nil {
+		return d, err
+	}
+	return d, d.checkFile()
+}
+
+// givenKeys are those whose zero value in a Description would pass for "not given", or on which the defaults of others depend.
+type givenKeys struct {
+	Durability *string
+	Failures   *int
+	Fabric     *struct{}
+	Cores      []struct {
+		VLEN  *int
+		Model *string
+	}
+}
+
+// setDefaults fills in the tables of which a file may give only some keys.
+func (d *Description) setDefaults(given givenKeys) (err error) {
+	d.Costs, d.OS, d.Cores = new(defaultCosts), defaultOS, make([]CoreType, len(given.Cores))
+	if given.Fabric != nil {
+		d.Fabric = defaultFabric
+	}
+	for i, c := range given.Cores {
+		if d.Cores[i].Timing, err = modelCalled(*cmp.Or(c.Model, new(simpleModel))); err != nil {
+			break
+		}
+	}
+	return err
 }
 
 func unlessDefault(word, byDefault string) string {
@@ -106,7 +137,7 @@ func (d Description) checkFile() (err error) {
 	if d.LeastMoves > MaxLeastMoves {
 		return fmt.Errorf("least_moves is %d, and must be from 0 to %d", d.LeastMoves, MaxLeastMoves)
 	}
-	err = d.ModelCosts().check()
+	err = cmp.Or(d.ModelCosts().check(), d.checkTimings(), d.checkFabric())
 	for _, c := range d.Cores {
 		err = cmp.Or(err, checkName("type of a core", c.Type))
 	}
@@ -140,13 +171,20 @@ func checkName(what, name string) error {
 	return nil
 }
 
-// decodeStrictly decodes TOML into all, which must have a field for every key, and into some, which need not.
-func decodeStrictly(text string, all, some any) error {
+// decodeStrictly decodes TOML into some, and then into what prepare returns, which must have a field for every key.
+func decodeStrictly(text string, some any, prepare func() (all any, _ error)) error {
 	if err := checkShape(text); err != nil {
 		return err
 	}
 	var document toml.Primitive
 	meta, err := toml.Decode(text, &document)
+	if err != nil {
+		return err
+	}
+	if err := meta.PrimitiveDecode(document, some); err != nil {
+		return err
+	}
+	all, err := prepare()
 	if err != nil {
 		return err
 	}
@@ -160,10 +198,7 @@ func decodeStrictly(text string, all, some any) error {
 	if err := meta.PrimitiveDecode(document, &tables); err != nil {
 		return err
 	}
-	if err := checkKeysDiffer(tables); err != nil {
-		return err
-	}
-	return meta.PrimitiveDecode(document, some)
+	return checkKeysDiffer(tables)
 }
 
 // checkKeysDiffer refuses a table with two keys that differ only in case. The decoder would take one of them at random.

@@ -1,9 +1,6 @@
 package config
 
-import (
-	"cmp"
-	"fmt"
-)
+import "cmp"
 
 // Costs are what the kernels' work takes in the model behind a report. docs/chip-file.md is their reference.
 type Costs struct {
@@ -32,12 +29,7 @@ func (d Description) ModelCosts() Costs {
 }
 
 func (c Costs) check() error {
-	inRange := func(key string, cycles int64) error {
-		if cycles < 0 || cycles > maxCycles {
-			return fmt.Errorf("costs.%s is %d, and must be from 0 to %d", key, cycles, maxCycles)
-		}
-		return nil
-	}
-	return cmp.Or(inRange("call_cycles", c.CallCycles), inRange("fault_cycles", c.FaultCycles), inRange("thread_cycles", c.ThreadCycles),
-		inRange("fork_cycles", c.ForkCycles), inRange("exec_cycles", c.ExecCycles), inRange("copy_cycles_per_kib", c.CopyCyclesPerKiB))
+	cost := func(key string, cycles int64) error { return inRange("costs."+key, cycles, 0, maxCycles) }
+	return cmp.Or(cost("call_cycles", c.CallCycles), cost("fault_cycles", c.FaultCycles), cost("thread_cycles", c.ThreadCycles),
+		cost("fork_cycles", c.ForkCycles), cost("exec_cycles", c.ExecCycles), cost("copy_cycles_per_kib", c.CopyCyclesPerKiB))
 }

@@ -38,8 +38,10 @@ type Description struct {
 	// Latency is how long a message between cores takes in a report's model. Zero is the default.
 	Latency Duration `toml:"latency,omitzero" json:"latency"`
 	// Costs are the rest of that model's. Nil stands for the defaults.
-	Costs *Costs     `toml:"costs,omitempty" json:"costs,omitempty"`
-	Cores []CoreType `toml:"cores" json:"cores"`
+	Costs  *Costs     `toml:"costs,omitempty" json:"costs,omitempty"`
+	Fabric Fabric     `toml:"fabric,omitempty" json:"fabric,omitzero"`
+	OS     OS         `toml:"os,omitempty" json:"os,omitzero"`
+	Cores  []CoreType `toml:"cores" json:"cores"`
 	// Failures is how many hosts may be lost at once: 1 or 2. Zero is the default, which depends on the number of hosts.
 	Failures int `toml:"failures,omitzero" json:"failures,omitempty"`
 	// WasLarge says that the chip succeeds one whose default was 2. No chip file has it, so hosts need not agree in it.
@@ -61,6 +63,7 @@ type CoreType struct {
 	Agnostic string `toml:"agnostic,omitempty" json:"agnostic,omitempty"`
 	VL       string `toml:"vl,omitempty" json:"vl,omitempty"`
 	Memory   Bytes  `toml:"memory" json:"memory"`
+	Timing   `json:"timing,omitzero"`
 }
 
 // Host is a machine that runs a share of the instances.
@@ -132,7 +135,8 @@ func SameNames(a, b []Host) bool {
 func (d Description) SameButForHosts(other Description) bool {
 	return d.Pace == other.Pace && d.UserCounters == other.UserCounters &&
 		d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
-		d.Failures == other.Failures && d.ModelCosts() == other.ModelCosts() && slices.Equal(d.Cores, other.Cores)
+		d.Failures == other.Failures && d.ModelCosts() == other.ModelCosts() && d.Fabric == other.Fabric && d.OS == other.OS &&
+		slices.Equal(d.Cores, other.Cores)
 }
 
 // Core returns the type of core id.

@@ -25,6 +25,7 @@ var (
 		{"TiB", 1 << 40, "t ti"}, {"GiB", 1 << 30, "g gi"}, {"MiB", 1 << 20, "m mi"}, {"KiB", 1 << 10, "k ki"},
 		{"TB", 1e12, ""}, {"GB", 1e9, ""}, {"MB", 1e6, ""}, {"kB", 1e3, ""}, {"B", 1, "byte bytes"},
 	}
+	rateUnits = []unit{{"TB", 1e12, ""}, {"GB", 1e9, ""}, {"MB", 1e6, ""}, {"B", 1, ""}}
 	timeUnits = []unit{
 		{"d", 86400e9, "day days"}, {"h", 3600e9, "hr hrs hour hours"}, {"m", 60e9, "min mins minute minutes"},
 		{"s", 1e9, "sec secs second seconds"}, {"ms", 1e6, "msec millisecond milliseconds"},
@@ -122,6 +123,32 @@ func (b *Bytes) UnmarshalText(text []byte) error {
 	return err
 }
 
+// Rate is a number of bytes a second, written like "32GB/s".
+type Rate uint64
+
+func (r Rate) String() string { return formatQuantity(uint64(r), rateUnits) + "/s" }
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Rate) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// perSecond matches the end of a rate. A small b after a capital is for bits, as in "100Gb/s".
+var perSecond = lazy.Regexp(`^(.*?)([KMGT]i?b)?\s*/\s*(?i:s|sec)\s*$`)
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Rate) UnmarshalText(text []byte) error {
+	const example = "32GB/s"
+	match := perSecond().FindSubmatch(text)
+	if match != nil && len(match[2]) > 0 {
+		return fmt.Errorf("%.80q seems to count bits: give bytes, as in %q", text, example)
+	} else if match != nil {
+		if x, err := parsePositive(match[1], byteUnits, example); err == nil {
+			*r = Rate(x)
+			return nil
+		}
+	}
+	return notAQuantity(string(text), example)
+}
+
 // ParseDuration reads a length of time, like "5ms" or "1h 30min". Only "0" needs no unit.
 func ParseDuration(text string) (time.Duration, error) {
 	if text == "0" {
@@ -135,6 +162,13 @@ func ParseDuration(text string) (time.Duration, error) {
 type Duration time.Duration
 
 func (d Duration) String() string { return time.Duration(d).String() }
+
+func (d Duration) atMost(key string, most Duration) error {
+	if d > most {
+		return fmt.Errorf("%s is %v, and must be at most %v", key, d, most)
+	}
+	return nil
+}
 
 // MarshalTOML implements toml.Marshaler.
 func (d Duration) MarshalTOML() ([]byte, error) { return []byte(strconv.Quote(d.String())), nil }

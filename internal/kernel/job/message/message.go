@@ -22,6 +22,7 @@ package message
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/ipc/socket/netmsg"
 	"rookery/internal/machine"
@@ -127,6 +128,8 @@ type Start struct {
 	Profile bool
 	// Lockstep has all the threads of an observed job get on at one pace, whatever the host gives them.
 	Lockstep bool
+	// Detail is for a job that has both of those.
+	Detail event.Detail
 	// Debug starts the first process halted, for a debugger: see package debug.
 	Debug bool
 	// Crashes asks for a debug.Crash when any of its processes has one.

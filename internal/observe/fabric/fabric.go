@@ -1,0 +1,201 @@
+// Package fabric works out when messages arrive over the network that a config.Fabric describes. Times are in nanoseconds.
+//
+// A message takes its sender's core, each link on its way, and its receiver's core, and waits for any of them that is taken. It goes along
+// its row first and then along its column, and its head does not wait for its tail. Buffers have no bound, so one full link holds up only
+// what passes through it.
+package fabric
+
+import "rookery/internal/control/chip/config"
+
+// Flit is the bytes that every message is a whole number of.
+const Flit = 64
+
+// A Network is the state of a fabric's links, and of its cores as far as messages take them.
+type Network struct {
+	// Now is a time before which nothing more will be sent. It must only grow.
+	Now float64
+	// Interrupts, if set, is told of the time that a message takes from a core.
+	Interrupts func(core int, length float64)
+	// Messages and Bytes count all that has been sent, and ForReplicas those of the Messages that only replication needs.
+	Messages, ForReplicas, Bytes uint64
+
+	shape         string
+	width, height int
+	hop, perByte  float64
+	replicas      int
+	ends          []end      // by core
+	links         []calendar // by place on the grid, and then by direction
+	// idle has the network act as if it were empty, and forget what it is given.
+	idle bool
+}
+
+// An end is a core's part in messages.
+type end struct {
+	send, receive float64
+	calendar
+}
+
+// The directions. On a crossbar, a core's link towards it counts as east, and its link from it as west.
+const (
+	east = iota
+	west
+	south
+	north
+	directions
+)
+
+// New returns the empty network of a chip that has a fabric.
+func New(d config.Description) *Network {
+	f := d.Fabric
+	n := &Network{shape: f.Topology.Shape, hop: float64(f.Hop), perByte: 1e9 / float64(f.Link), replicas: d.ModelOS().Replicas}
+	n.width, n.height = f.Topology.Sides(d.Kernels())
+	n.links = make([]calendar, n.width*n.height*directions)
+	for id := range d.Kernels() {
+		cycle := 1e9 / float64(d.Core(id).Clock)
+		n.ends = append(n.ends, end{send: float64(f.SendCycles) * cycle, receive: float64(f.ReceiveCycles) * cycle})
+	}
+	return n
+}
+
+// A Message is so many alike, which go together. Each has so many Bytes.
+type Message struct{ From, To, Bytes, Count int }
+
+// Send returns when the sender is free again, and when the receiver has taken the message in.
+//
+// With replicas, a message may leave only when a majority has the input that caused it. As in the real kernels, it passes through enough
+// of the sender's backups to make one, with that entry of the log, and the other backups get the entry alone. They are the next cores by number.
+func (n *Network) Send(m Message, at float64) (sent, arrived float64) {
+	m.Bytes, m.Count = max(m.Bytes+Flit-1, Flit)/Flit*Flit, max(m.Count, 1)
+	if m.From == m.To {
+		return at, at
+	}
+	const entry = Flit
+	backup := func(nth int) int { return (m.From + nth) % len(n.ends) }
+	legs, holder, majority := 0, m.From, n.replicas/2
+	leg := func(from, to, bytes int, at float64) (arrived float64) {
+		left, arrived := n.carry(Message{from, to, bytes, m.Count}, at)
+		if legs++; from == m.From {
+			sent = max(sent, left)
+		}
+		return arrived
+	}
+	arrived = at
+	for nth := 1; nth <= majority; nth++ {
+		arrived, holder = leg(holder, backup(nth), m.Bytes+entry, arrived), backup(nth)
+	}
+	if holder != m.To {
+		arrived = leg(holder, m.To, m.Bytes, arrived)
+	}
+	for nth := majority + 1; nth < n.replicas; nth++ {
+		leg(m.From, backup(nth), entry, at)
+	}
+	if !n.idle {
+		n.ForReplicas += uint64((legs - 1) * m.Count)
+	}
+	return sent, arrived
+}
+
+// RoundTrip is how long it takes to ask for so many bytes and get them, if nothing else is sent.
+func (n *Network) RoundTrip(asker, holder, bytes int) float64 {
+	n.idle = true
+	_, asked := n.Send(Message{From: asker, To: holder}, 0)
+	_, answered := n.Send(Message{From: holder, To: asker, Bytes: bytes}, asked)
+	n.idle = false
+	return answered
+}
+
+// MeanRoundTrip is that between two cores. On a large chip it takes only some askers.
+func (n *Network) MeanRoundTrip(bytes int) float64 {
+	var sum, pairs float64
+	for asker := 0; asker < len(n.ends); asker += 1 + len(n.ends)/128*2 {
+		for holder := range n.ends {
+			if holder != asker {
+				sum, pairs = sum+n.RoundTrip(asker, holder, bytes), pairs+1
+			}
+		}
+	}
+	return sum / max(pairs, 1)
+}
+
+func (n *Network) book(c *calendar, at, length float64) (start, end float64) {
+	if n.idle {
+		return at, at + length
+	}
+	return c.book(n.Now, at, length)
+}
+
+func (n *Network) handle(core int, at, length float64) (end float64) {
+	if !n.idle && n.Interrupts != nil {
+		n.Interrupts(core, length)
+	}
+	_, end = n.book(&n.ends[core].calendar, at, length)
+	return end
+}
+
+// carry takes a message straight from one core to another.
+func (n *Network) carry(m Message, at float64) (sent, arrived float64) {
+	if !n.idle {
+		n.Messages, n.Bytes = n.Messages+uint64(m.Count), n.Bytes+uint64(m.Count*m.Bytes)
+	}
+	sent = n.handle(m.From, at, float64(m.Count)*n.ends[m.From].send)
+	head, tail, length := sent, sent, float64(m.Count*m.Bytes)*n.perByte
+	cross := func(place, direction int) {
+		start, end := n.book(&n.links[place*directions+direction], head, length)
+		head, tail = start+n.hop, max(tail, end)+n.hop
+	}
+	if n.shape == config.Crossbar {
+		cross(m.From, east)
+		cross(m.To, west)
+	} else {
+		for place := m.From; place != m.To; {
+			direction := n.towards(place, m.To)
+			cross(place, direction)
+			place = n.neighbour(place, direction)
+		}
+	}
+	return sent, n.handle(m.To, tail, float64(m.Count)*n.ends[m.To].receive)
+}
+
+func (n *Network) towards(place, goal int) (direction int) {
+	from, to, size := place%n.width, goal%n.width, n.width
+	if from == to {
+		from, to, size, direction = place/n.width, goal/n.width, n.height, south
+	}
+	forwards := to > from
+	if ahead := (to - from + size) % size; n.shape != config.Mesh {
+		forwards = 2*ahead < size || 2*ahead == size && from%2 == 0 // so that both ways get a half of the ties
+	}
+	if forwards {
+		return direction
+	}
+	return direction + 1
+}
+
+func (n *Network) neighbour(place, direction int) int {
+	step := [directions][2]int{east: {1, 0}, west: {n.width - 1, 0}, south: {0, 1}, north: {0, n.height - 1}}[direction]
+	return (place/n.width+step[1])%n.height*n.width + (place%n.width+step[0])%n.width
+}
+
+// Switch stands for a crossbar, at one end of a Link.
+const Switch = -1
+
+// A Link goes one way between two places of the grid, which have the numbers of their cores.
+type Link struct{ From, To int }
+
+// Use calls link for each that has been used, and core for each core, with the time for which it was taken.
+func (n *Network) Use(link func(Link, float64), core func(int, float64)) {
+	for i, c := range n.links {
+		switch place, direction := i/directions, i%directions; {
+		case c.busy == 0:
+		case n.shape != config.Crossbar:
+			link(Link{place, n.neighbour(place, direction)}, c.busy)
+		case direction == east:
+			link(Link{place, Switch}, c.busy)
+		default:
+			link(Link{Switch, place}, c.busy)
+		}
+	}
+	for id, e := range n.ends {
+		core(id, e.busy)
+	}
+}
