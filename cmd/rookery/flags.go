@@ -137,7 +137,7 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 // checkOutputsDiffer refuses two flags of a job that would write over each other. They may share a stream.
 func checkOutputsDiffer(cmd *cobra.Command) error {
 	writers := map[string]string{}
-	for _, flag := range []string{"stats", "strace-file", "report", "trace", "profile"} {
+	for _, flag := range []string{"stats", "strace-file", "report", "trace", "profile", "record"} {
 		name := cmd.Flag(flag).Value.String()
 		path, err := hostfile.Abs(name)
 		if name == "" || name == "-" || err != nil || filepath.Dir(path) == "/dev" || filepath.Dir(path) == "/dev/fd" {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -12,28 +13,31 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/observe/insight"
+	"rookery/internal/observe/record"
 	"rookery/internal/storage/image"
 )
 
 // insightFlags are the flags that look into a job.
 type insightFlags struct {
-	filter, straceFile, trace, report, profileFile string
+	filter, straceFile, trace, report, profileFile, recordFile string
 	// log is qemu's -D. The calls go there if they are shown, and otherwise it is left empty.
 	log string
 
 	strace  *insight.Strace
 	model   *insight.Model
 	profile *insight.Profile
+	record  *record.Writer
 
-	straceOut, timeline, reportOut, profileOut *output
+	straceOut, timeline, reportOut, profileOut, recordOut *output
 }
 
 func (f *insightFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	// These show what a job calls, and where its time would go. They are off because the job pays: compiles take two to five times
-	// as long with --profile or --report, and --trace shares the report's lockstep. --strace was not timed. Turn them on to study a
+	// as long with --profile, --report or --record, and --trace shares the report's lockstep. --strace was not timed. Turn them on to study a
 	// job, and not to time it on the host. See journal/exact-counts.md and journal/lockstep.md.
 	flags.StringVar(&f.filter, "strace", "", "show all system calls, or only some `CALLS`: --strace=openat,execve or --strace='!futex'")
 	flags.Lookup("strace").NoOptDefVal = "all"
@@ -41,6 +45,7 @@ func (f *insightFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.trace, "trace", "", "write a timeline for Perfetto to `FILE.json`")
 	flags.StringVar(&f.report, "report", "", "write a report to `FILE`: HTML if it ends in .html, JSON in .json, or else text; - is stderr")
 	flags.StringVar(&f.profileFile, "profile", "", "write the instructions of each function to `FILE`, for go tool pprof")
+	flags.StringVar(&f.recordFile, "record", "", "keep the job in `FILE`, from which the command model makes its report for any chip")
 }
 
 // begin has the job observed, if any flag asks for that.
@@ -56,6 +61,10 @@ func (f *insightFlags) begin(c *chip.Chip, job *client.Job, files *outputs) (err
 	}
 	f.straceOut, f.timeline = cmp.Or(open("--strace-file", f.straceFile), open("-D", f.log)), open("--trace", f.trace)
 	f.reportOut, f.profileOut = open("--report", f.report), open("--profile", f.profileFile)
+	if f.recordFile == "-" {
+		return errors.New("--record needs a file: a record is not text")
+	}
+	f.recordOut = open("--record", f.recordFile)
 	job.Stats = job.Stats || f.straceOut != nil // which tell whether the program has started
 	if err != nil {
 		return err
@@ -70,15 +79,18 @@ func (f *insightFlags) begin(c *chip.Chip, job *client.Job, files *outputs) (err
 	if f.timeline != nil {
 		timeline = f.timeline
 	}
-	if f.trace != "" || f.report != "" {
-		f.model = insight.NewModel(c.Description, job.Args[0], timeline)
+	if f.trace != "" || f.report != "" || f.recordOut != nil {
+		f.model, job.Detail = insight.NewModel(c.Description, job.Args[0], timeline), insight.Needs(c.Description)
 	}
-	if f.profileFile != "" || f.report != "" {
+	if f.profileFile != "" || f.model != nil {
 		disk := c.Files().Disk()
-		f.profile = insight.NewProfile(func(h image.Hash) []byte {
+		read := func(h image.Hash) debug.Reader {
 			content, _ := disk.Read(h) // without it there are only no names
-			return content
-		})
+			return bytes.NewReader(content).ReadAt
+		}
+		if f.profile = insight.NewProfile(read); f.recordOut != nil {
+			f.record, job.Detail = record.NewWriter(f.recordOut, c.Description, job.Args[0], read), record.Detail
+		}
 	}
 	if f.strace != nil || f.model != nil || f.profile != nil {
 		job.Observe, job.Stats, job.Profile, job.Lockstep = f.observe, true, f.profile != nil, f.model != nil
@@ -93,11 +105,15 @@ func (f *insightFlags) observe(batch event.Batch) {
 	if f.strace != nil {
 		f.strace.Add(batch.Events)
 	}
-	if f.model != nil {
-		f.model.Add(batch.Events)
-	}
 	if f.profile != nil {
 		f.profile.Add(batch)
+	}
+	if f.model != nil {
+		f.model.AddSamples(batch.Samples, f.profile)
+		f.model.Add(batch.Events)
+	}
+	if f.record != nil {
+		f.record.Add(batch)
 	}
 }
 
@@ -118,23 +134,32 @@ func (f *insightFlags) write(args []string, result client.Result) error {
 	failure := f.model.Finish()
 	err = errors.Join(err, f.timeline.finish(nil))
 	if done(); errors.Is(failure, insight.ErrModel) {
-		say("there is no report, and any timeline is cut short: %v", failure)
-		return errors.Join(err, f.reportOut.finish(nil)) // an earlier job's would pass for this one's
+		say("there is no report, and any timeline or record is cut short: %v", failure)
+		return errors.Join(err, f.reportOut.finish(nil), f.recordOut.finish(nil)) // an earlier job's would pass for this one's
 	}
 	err = errors.Join(err, failure)
-	if f.report == "" {
+	if f.report == "" && f.record == nil {
 		return err
 	}
-	report := f.model.Report(result.ReadProgram)
+	read := result.ReadProgram
+	if f.record != nil {
+		read = f.record.Keeping(read)
+	}
+	report := f.model.Report(read)
 	report.Command, report.WallSeconds, report.Counters, report.ChipWide = args, result.Wall.Seconds(), result.Counters, chip.ChipWide
 	report.Status = &result.Status
 	f.profile.Describe(&report)
-	write := report.WriteText
-	switch strings.ToLower(filepath.Ext(f.report)) {
+	f.model.DescribeCycles(&report)
+	return errors.Join(err, f.reportOut.finish(reportWriter(&report, f.report)), f.recordOut.finish(func(io.Writer) error { return f.record.Finish(&report) }))
+}
+
+// reportWriter chooses the format by a file's name.
+func reportWriter(report *insight.Report, file string) func(io.Writer) error {
+	switch strings.ToLower(filepath.Ext(file)) {
 	case ".html", ".htm":
-		write = report.WriteHTML
+		return report.WriteHTML
 	case ".json":
-		write = func(w io.Writer) error { return printJSON(w, report) }
+		return func(w io.Writer) error { return printJSON(w, report) }
 	}
-	return errors.Join(err, f.reportOut.finish(write))
+	return report.WriteText
 }

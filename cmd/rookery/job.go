@@ -64,7 +64,7 @@ func execCommand() *cobra.Command {
 	// Turn it on for a long job that `attach` will collect. See journal/lasting-jobs.md.
 	cmd.Flags().BoolVar(&jobFlags.job.Detach, "detach", false, "print the job's id and return once it has started")
 	cmd.Flags().BoolVar(&jobFlags.job.Sweep, "rm", false, "end all of the job's processes with this command, even if that is killed, and keep nothing of it")
-	for _, needsClient := range []string{"rm", "stats", "gdb", "strace", "strace-file", "report", "trace", "profile"} {
+	for _, needsClient := range []string{"rm", "stats", "gdb", "strace", "strace-file", "report", "trace", "profile", "record"} {
 		cmd.MarkFlagsMutuallyExclusive("detach", needsClient)
 	}
 	cmd.Flags().Var(priority{&jobFlags.job.Priority}, "priority", "get cores and memory before jobs of a lower `LEVEL`: low, normal, high, or a number, where those are -10, 0 and 10")

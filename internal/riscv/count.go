@@ -59,7 +59,7 @@ type Traced struct {
 	Inst      *Inst
 	Registers *Registers
 	// Vector is left over from another thread, if its Size is 0.
-	Vector    *vector.Unit
+	Vector *vector.Unit
 }
 
 // Count is RunWithVectors for a thread that is profiled.

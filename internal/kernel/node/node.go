@@ -168,7 +168,7 @@ type Node struct {
 	buffer   []byte          `codec:"-"`
 	squeezed []byte          `codec:"-"`
 	stepping *Task           `codec:"-"`
-	trail *Trail `codec:"-"`
+	trail    *Trail          `codec:"-"`
 	stock    [][]any         `codec:"-"` // by Scratch
 	inUse    []scratchObject `codec:"-"`
 	causes   []cause         `codec:"-"`

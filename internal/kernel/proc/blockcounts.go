@@ -33,7 +33,7 @@ type countedBlock struct {
 	blockKey
 	times              uint64
 	codeStart, codeEnd uint32
-	polls bool // it is a pollingLoop
+	polls              bool // it is a pollingLoop
 }
 
 // count adds the instructions to polled too, if they are such.

@@ -247,7 +247,7 @@ type Program struct {
 	Observer machine.Peer
 	// Profiled says that the Observer wants samples too, and Lockstep that it wants threads to keep pace with each other.
 	Profiled, Lockstep bool
-	Detail event.Detail
+	Detail             event.Detail
 	// Debugger is the client that debugs it, or 0. If there is one, it starts halted.
 	Debugger machine.Peer
 	// ToldOfCrashes is the client to tell of those of all its descendants too, or 0.

@@ -52,7 +52,7 @@ type Stride struct {
 	faults uint64
 	// started is the program of an exec that no event has told yet.
 	started string
-	polls   polls
+	polls   pollCounts
 	// sampler is nil unless the job tells samples, and trails says that it tells messages.
 	sampler *sampler
 	trails  bool

@@ -45,7 +45,7 @@ type diary struct {
 	immutableCode, mutableCode blockCounts
 	mutableDue                 int64
 
-	holders pageHolders
+	holders   pageHolders
 	predictor *trace.Predictor // for samples
 
 	// unreceipted is how much has been sent since it last asked for a receipt, and owed how many it lacks.

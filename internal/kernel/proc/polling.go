@@ -8,8 +8,8 @@ import (
 // A thread that waits at a barrier of OpenMP's first polls a word for a while, and makes no call if it changes in time. How long that
 // takes follows the host. So the model of time is told how many instructions were spent in such loops, and on which word.
 
-// polls counts a thread's instructions in polling loops.
-type polls struct{ all, told uint64 }
+// pollCounts has a thread's instructions in polling loops.
+type pollCounts struct{ all, told uint64 }
 
 // longestPoll is the most bytes in such a loop.
 const longestPoll = 48

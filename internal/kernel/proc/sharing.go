@@ -34,9 +34,9 @@ type sharing struct {
 	// madeThread says that the child of the call that it is in shares that memory.
 	madeThread bool
 	// handOffs are those since the last event.
-	handOffs   uint64
+	handOffs uint64
 	// sharers is how many other threads had pages of what its present call has unmapped.
-	sharers int
+	sharers    int
 	footprints footprints
 	mutexes    mutexes
 }
@@ -105,7 +105,9 @@ func (s *Stride) exec(program string, ticks uint64) {
 }
 
 // canShare reports whether a thread with a Stride has memory that another may use.
-func (t *Thread) canShare() bool { return t.Stride.sharing.space != 0 || t.Process.Space.SharesObjects() }
+func (t *Thread) canShare() bool {
+	return t.Stride.sharing.space != 0 || t.Process.Space.SharesObjects()
+}
 
 // watchPages returns what the core is to tell of the pages that the thread uses next, or nil.
 func (t *Thread) watchPages() func(addr uint64, access riscv.Access) {

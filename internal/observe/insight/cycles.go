@@ -85,7 +85,9 @@ func (m *Model) DescribeCycles(r *Report) {
 	}
 }
 
-func (c *CoreCycles) name() string { return fmt.Sprintf("%s cores (%s)", strings.Join(c.Types, " and "), c.Model) }
+func (c *CoreCycles) name() string {
+	return fmt.Sprintf("%s cores (%s)", strings.Join(c.Types, " and "), c.Model)
+}
 
 func (c *CoreCycles) table(r *Report) *table {
 	t := &table{title: Printable(fmt.Sprintf("Cycles by cause, if all ran on %s, from %s samples, within about %s",

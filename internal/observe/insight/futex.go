@@ -21,7 +21,7 @@ type futexKey struct {
 
 // A futex is what the calls have shown of one.
 type futex struct {
-	wake mark // the last
+	wake    mark  // the last
 	wokenAt int64 // on the host
 	barrier
 	// ordersWork says that it is no lock, or one that has been held for long.

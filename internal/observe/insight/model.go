@@ -65,7 +65,7 @@ type Model struct {
 	playAt     int                  // so many halves
 	woken      recent[int32, int64] // when each thread last was
 	failure    error
-	path *chain // the critical one
+	path       *chain // the critical one
 }
 
 // ErrModel is for a bug in the model, after which it has no result. That must cost the job nothing else.

@@ -125,7 +125,7 @@ type stage struct {
 type ending struct {
 	time  float64
 	cores []float64
-	path *chain // that leads to that step, in the playing that is billed
+	path  *chain // that leads to that step, in the playing that is billed
 }
 
 func newStage(d config.Description, u *usage, t *timer) *stage {

@@ -51,7 +51,9 @@ func (f *FabricUse) picture(cores int) []byte {
 	const side, margin = 560.0, 30.0
 	width, height := f.Topology.Sides(cores)
 	gap := min((side-2*margin)/float64(max(width, height)), 60)
-	place := func(id int) point { return point{margin + gap*(float64(id%width)+0.5), margin + gap*(float64(id/width)+0.5)} }
+	place := func(id int) point {
+		return point{margin + gap*(float64(id%width)+0.5), margin + gap*(float64(id/width)+0.5)}
+	}
 	size := point{2*margin + gap*float64(width), 2*margin + gap*float64(height)}
 	onGrid := f.Topology.Shape == config.Mesh || f.Topology.Shape == config.Torus
 	if !onGrid {

@@ -28,8 +28,8 @@ type player struct {
 	usage    *usage   // if it is to be told
 	bill     *bill    // likewise
 	transfer float64  // of a page, in nanoseconds
-	traffic *traffic // decides that instead, if there is a fabric
-	bounces bool // hot pages do
+	traffic  *traffic // decides that instead, if there is a fabric
+	bounces  bool     // hot pages do
 	demands  []demand // by contested page
 	omitted  doubts   // steps with one of these take no time
 	now      float64
@@ -49,31 +49,31 @@ type player struct {
 type counter struct {
 	count int
 	at    float64
-	path *chain
+	path  *chain
 }
 
 type core struct {
 	cycle float64 // in nanoseconds
-	pace int // an index of the chip's, or -1
+	pace  int     // an index of the chip's, or -1
 	runs  *actor
 	// interrupted is how long messages have taken from that, beyond when it is due.
 	interrupted float64
-	ready []*actor // for this core only
+	ready       []*actor // for this core only
 }
 
 // An actor is a stretch of a thread's steps as it is being played.
 type actor struct {
 	*thread
-	after      mark   // which it waits for first
-	next, stop int    // steps
-	delayed    bool   // the next has had its delay
-	done       uint64 // of its cycles
-	computed   uint64 // in all
-	credit     uint64 // what is left of its slice
-	core       int    // that it is on, or -1
-	lastCore int // that it was on, or noCore
-	company *company // that it was in then
-	walk walk
+	after      mark     // which it waits for first
+	next, stop int      // steps
+	delayed    bool     // the next has had its delay
+	done       uint64   // of its cycles
+	computed   uint64   // in all
+	credit     uint64   // what is left of its slice
+	core       int      // that it is on, or -1
+	lastCore   int      // that it was on, or noCore
+	company    *company // that it was in then
+	walk       walk
 	since      float64
 	turn       uint64
 	due        float64

@@ -23,8 +23,8 @@ const asPlaced = ", with threads where the run put them"
 
 // A table is one part of a report, the same in text and in HTML. Its first row is its heading.
 type table struct {
-	title string
-	rows  [][]string
+	title    string
+	rows     [][]string
 	onlyText bool // a page has a picture in its place
 }
 

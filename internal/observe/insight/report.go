@@ -42,8 +42,8 @@ type Report struct {
 	// Unsound is empty, unless ModelledSeconds may depend on the host by more than a tenth.
 	Unsound []Doubt `json:"unsound,omitempty"`
 	// Cycles is empty unless cores have a model, and Fabric is nil unless the chip has one. Releases before 0.4.0 had no CriticalPath.
-	Cycles []CoreCycles `json:"cycles,omitempty"`
-	Fabric *FabricUse `json:"fabric,omitempty"`
+	Cycles       []CoreCycles  `json:"cycles,omitempty"`
+	Fabric       *FabricUse    `json:"fabric,omitempty"`
 	CriticalPath *CriticalPath `json:"critical_path,omitempty"`
 	// Types has a Use for each type of core, and Cores one for each core.
 	Types []Use `json:"core_types"`
@@ -132,6 +132,12 @@ func (m *Model) Report(read func(path string) debug.Reader) Report {
 		r.Pages = append(r.Pages, p.Page)
 	}
 	return r
+}
+
+// TakeRun copies, from another report of the same run, what is the same on any chip.
+func (r *Report) TakeRun(run *Report) {
+	r.Command, r.Status, r.WallSeconds, r.Counters, r.ChipWide = run.Command, run.Status, run.WallSeconds, run.Counters, run.ChipWide
+	r.Classes, r.Extensions, r.Functions, r.UnlistedFunction, r.Exact = run.Classes, run.Extensions, run.Functions, run.UnlistedFunction, run.Exact
 }
 
 func entry[K comparable, V any](m map[K]*V, key K, first V) *V {

@@ -13,15 +13,15 @@ import (
 //
 // Invariant: a step waits only for what came before it on the host, so playing never ends in a deadlock.
 type script struct {
-	program string
-	latency float64
-	costs   config.Costs
-	os config.OS
+	program   string
+	latency   float64
+	costs     config.Costs
+	os        config.OS
 	hasFabric bool
-	timer *timer
-	cores   int
-	usage   *usage
-	active  []*thread // that have steps to be played
+	timer     *timer
+	cores     int
+	usage     *usage
+	active    []*thread // that have steps to be played
 
 	byTID     map[int32]*thread
 	processes recent[int32, *process]
@@ -67,9 +67,9 @@ type step struct {
 	after        mark
 	delay        float64
 	unless       mark // if this is set and has been reached, there is no delay
-	exchange *exchange
+	exchange     *exchange
 	instructions uint64
-	tempo *tempo
+	tempo        *tempo
 	kernelCycles uint64
 	sharing      *sharing // nil if it shares no pages
 	counts       *tally   // another that counts it, besides its thread's progress
@@ -81,7 +81,7 @@ type step struct {
 	leaves       bool   // that kernel afterwards
 	sleeps       bool   // its delay is a sleep
 	onlyAsRun    bool   // it takes no time where the model places threads
-	inPhases bool // as its thread was
+	inPhases     bool   // as its thread was
 	doubt        doubts
 }
 
@@ -98,8 +98,8 @@ type thread struct {
 	layout       *layout
 	instructions uint64
 	footprint    *footprint // the latest
-	tempo *tempo // likewise
-	peer int // the kernel that its pages have last come from, or noCore
+	tempo        *tempo     // likewise
+	peer         int        // the kernel that its pages have last come from, or noCore
 	belongings   belongings
 	endsBefore   int // the script's ends, at its last event
 	allowed      *coreSet
@@ -118,8 +118,8 @@ type thread struct {
 	filled         bool // its present write may have found no room
 	vigil          vigil
 	holding        holding
-	polling polling
-	inPhases bool // it has come to a barrier
+	polling        polling
+	inPhases       bool         // it has come to a barrier
 	clockRead      *event.Event // the last, unless it has slept since
 	looks          int          // calls in a row that only looked
 	executedBefore uint64       // the script's count, when its last event began

@@ -58,7 +58,7 @@ func TestAnAddressIsNamedCheaplyAmongLongNames(t *testing.T) {
 
 func TestAProfileHoldsLittleOfLongNames(t *testing.T) {
 	file := oddProgram(200, 1<<20)
-	p, batch := NewProfile(func(image.Hash) []byte { return file }), event.Batch{Places: []event.Place{{Content: image.Hash{1}}}}
+	p, batch := NewProfile(func(image.Hash) debug.Reader { return bytes.NewReader(file).ReadAt }), event.Batch{Places: []event.Place{{Content: image.Hash{1}}}}
 	for i := range uint64(200) {
 		batch.Counts = append(batch.Counts, event.Count{Offset: functionsAt + 4*i, Starts: 1, Times: 1})
 	}

@@ -20,7 +20,7 @@ type usage struct {
 	pages        map[pageKey]*wantedPage
 	timeline     *timeline
 	bill         bill
-	traffic trafficBill
+	traffic      trafficBill
 }
 
 const (

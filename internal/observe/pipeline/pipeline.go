@@ -140,8 +140,10 @@ type run struct {
 	// cycle is that in which instructions are being issued, of which there have been so many.
 	cycle  float64
 	issued int
-	front  moment // before which the next is not fetched
-	fetch  uint64 // the line of the last
+	// The next has been fetched at front, and may be issued at open.
+	front, open moment
+	fetched     int    // in the cycle of front
+	fetch       uint64 // the line of the last
 
 	scalars [scalarRegisters]moment
 	vectors [32]moment
@@ -172,6 +174,7 @@ func (c *Core) Time(w *Window, costs []Cost) {
 		in := &w.instructions[i]
 		r.fetchNext(in, started)
 		ready := moment{r.cycle, Issue}
+		ready.await(r.open)
 		if ready.await(r.front); !r.inOrder {
 			if i >= c.timing.Window {
 				ready.await(moment{r.retired[(i-c.timing.Window)%config.MaxWindow], Issue})
@@ -187,7 +190,7 @@ func (c *Core) Time(w *Window, costs []Cost) {
 			reached.cause = ready.cause
 		}
 		if in.vector != nil {
-			r.front.await(moment{r.cycle + c.timing.Vector.Dispatch*(in.vector.registers-1), Vectors})
+			r.open = moment{r.cycle + c.timing.Vector.Dispatch*(in.vector.registers-1), Vectors}
 		}
 		lost := max(reached.at-progress-slot, 0)
 		progress += slot + lost
@@ -211,20 +214,28 @@ func (r *run) issue(at float64) {
 	r.issued++
 }
 
-// fetchNext holds up the front end for an instruction. The one before it started at a time.
+// fetchAhead is for how many cycles the front end may run ahead, which hides what a jump loses there.
+const fetchAhead = 8
+
+// fetchNext moves the front end on to an instruction. The one before it started at a time.
 func (r *run) fetchNext(in *instruction, started float64) {
-	if in.mispredicted {
-		r.front.await(moment{started + 1 + r.timing.Cycles.Mispredict, Branches})
-	} else if in.jumped {
-		r.front.await(moment{r.cycle + 1 + r.timing.Cycles.TakenBranch, Branches})
-	}
 	if r.issued == r.timing.IssueWidth {
 		r.cycle, r.issued = r.cycle+1, 0
 	}
+	switch {
+	case in.mispredicted:
+		r.front, r.fetched = moment{started + 1 + r.timing.Cycles.Mispredict, Branches}, 0
+	case in.jumped:
+		r.front, r.fetched = moment{r.front.at + 1 + r.timing.Cycles.TakenBranch, Branches}, 0
+	case r.fetched == r.timing.IssueWidth:
+		r.front.at, r.fetched = r.front.at+1, 0
+	}
+	r.fetched++
+	r.front.await(moment{r.cycle - fetchAhead, Issue})
 	if line := in.pc >> trace.LineShift; line != r.fetch {
 		r.fetch = line
 		if from := r.use(line, true, r.window.resident); from != inL1 {
-			_, there := r.bring(line, true, from, max(r.cycle, r.front.at))
+			_, there := r.bring(line, true, from, r.front.at)
 			r.front.await(moment{there, CodeMisses})
 		}
 	}

@@ -28,7 +28,12 @@ type coreSet struct {
 // mostSets bounds those that are remembered.
 const mostSets = 1 << 16
 
-// transferTo refuses a chip that could not have run the same instructions.
+// Fits refuses a chip that could not have run the same instructions.
+func (r *Record) Fits(d config.Description) error {
+	_, err := r.transferTo(d)
+	return err
+}
+
 func (r *Record) transferTo(d config.Description) (*transfer, error) {
 	t := &transfer{from: r.Chip, to: d, sets: map[event.Kernels]*coreSet{}}
 	for _, share := range r.Run.Extensions {

@@ -95,7 +95,7 @@ func (r *Recorder) findLines(at riscv.Traced) (address uint64) {
 		op = op.Expansion()
 	}
 	switch {
-	case op.Size() > 0:
+	case op.IsLoad() || op.IsStore() || op == riscv.FLH || op == riscv.FSH:
 		address = base + uint64(at.Inst.Imm)
 		r.cover(address, op.Size())
 	case op.IsAtomic() || op == riscv.CBOZERO:
