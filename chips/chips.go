@@ -17,9 +17,9 @@ var Corvid string
 //go:embed rva23.toml
 var RVA23 string
 
-// Models is the text of models.toml, which has the named models of cores.
+// Models is the text of cores/models.toml, which has the named models of cores.
 //
-//go:embed models.toml
+//go:embed cores/models.toml
 var Models string
 
 // BuiltIn has the text of each chip that --chip knows by name.

@@ -82,6 +82,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	if t.Profiler.hasUnnamed() {
 		return false, t.NameCode()
 	}
+	t.notePoll()
 	if err := t.awaitObserver(); err != nil {
 		return true, err
 	}

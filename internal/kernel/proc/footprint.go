@@ -25,6 +25,8 @@ type footprints struct {
 	// The rest is the footprint that is being made, and those that the next event will tell.
 	windows, instructions uint64
 	spinning              uint64
+	// waits counts the windows that were spent on polling, which say nothing of the thread's work. polled is its count of that, when this one began.
+	waits, polled uint64
 	pages                 []watchedPage
 	index                 map[event.Page]int
 	mutexes               []event.MutexUse
@@ -47,11 +49,11 @@ const (
 )
 
 // openWindow begins a window if one is due, and reports whether it has.
-func (f *footprints) openWindow(ticks uint64) bool {
+func (f *footprints) openWindow(ticks, polled uint64) bool {
 	if f.inWindow || ticks < f.due {
 		return false
 	}
-	f.inWindow, f.began, f.due = true, ticks, ticks+windowTicks
+	f.inWindow, f.began, f.due, f.polled = true, ticks, ticks+windowTicks, polled
 	f.windows++
 	return true
 }
@@ -91,6 +93,20 @@ func (f *footprints) noteHeld(page event.Page, addr uint64) {
 
 func (f *footprints) windowIsOver(ticks uint64) bool { return f.inWindow && ticks >= f.due }
 
+// forgetWindow comes before the end of one that is not to count.
+func (f *footprints) forgetWindow(ticks uint64) {
+	for i := range f.pages {
+		p := &f.pages[i]
+		if p.lastUsed == f.windows {
+			p.Used--
+		}
+		if p.lastWritten == f.windows {
+			p.Written--
+		}
+	}
+	f.waits, f.began = f.waits+1, ticks
+}
+
 func (f *footprints) closeWindow(ticks uint64) {
 	f.stores = f.stores[:0]
 	f.inWindow, f.instructions = false, f.instructions+ticks-f.began
@@ -108,13 +124,18 @@ func (f *footprints) closeWindow(ticks uint64) {
 func (f *footprints) finish(ticks uint64) {
 	if f.windows == 0 {
 		return
+	} else if f.windows == f.waits {
+		*f = footprints{due: f.due, finished: f.finished}
+		return
 	}
-	footprint := event.Footprint{Until: ticks, Windows: f.windows, Spinning: f.spinning, Instructions: f.instructions, Mutexes: f.mutexes}
+	footprint := event.Footprint{Until: ticks, Windows: f.windows - f.waits, Spinning: f.spinning, Instructions: f.instructions, Mutexes: f.mutexes}
 	if f.inWindow {
 		footprint.Instructions += ticks - f.began
 	}
 	for _, p := range f.pages {
-		footprint.Pages = append(footprint.Pages, p.PageUse)
+		if p.Used > 0 {
+			footprint.Pages = append(footprint.Pages, p.PageUse)
+		}
 	}
 	footprint.Pages = mostUsed(footprint.Pages)
 	*f = footprints{due: f.due, finished: append(f.finished, footprint)}

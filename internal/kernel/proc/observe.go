@@ -118,8 +118,12 @@ func (t *Thread) RanObserved() {
 		return
 	}
 	if f := &t.Stride.sharing.footprints; f.windowIsOver(t.Ticks) {
-		t.sampleMutexes()
-		f.notePose(t.Pose())
+		if t.Stride.polls.all-f.polled > windowTicks/2 {
+			f.forgetWindow(t.Ticks)
+		} else {
+			t.sampleMutexes()
+			f.notePose(t.Pose())
+		}
 		f.closeWindow(t.Ticks)
 	}
 	if t.advanceSample(); t.strideLeft() == 0 {

@@ -43,7 +43,9 @@ func (t *Thread) BeginTurn() {
 	if r.Exposed && k.lastOnCore != t.TID && t.MayBeInSequence() {
 		r.preempted, t.Attention = true, true
 	}
-	k.lastOnCore = t.TID
+	if k.lastOnCore = t.TID; t.hasPolled() { // it may have lost the core in the middle of a wait, which is still to be told
+		t.Attention = true
+	}
 }
 
 // MayBeInSequence is false only if the thread is sure to be in no critical section. Otherwise each of its instructions must

@@ -117,7 +117,7 @@ func (t *Thread) watchPages() func(addr uint64, access riscv.Access) {
 		return nil
 	}
 	s := &t.Stride.sharing
-	opened := s.footprints.openWindow(t.Ticks)
+	opened := s.footprints.openWindow(t.Ticks, t.Stride.polls.all)
 	if opened || holders.watched != t {
 		space.View().ForgetTouches()
 		holders.watched = t

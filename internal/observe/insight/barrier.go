@@ -16,7 +16,8 @@ import (
 
 // A barrier is what a futex has of being one.
 type barrier struct {
-	known  bool
+	// isPlain says that threads wait for it as they do for one, and that it has woken all of them.
+	known, isPlain bool
 	opener int32  // the last
 	come   []mark // since then
 	// owed are the waits of its openers, until it is known.
@@ -77,6 +78,7 @@ func (b *barrier) open(t *thread) {
 			t.steps = append(t.steps, step{})
 		}
 	}
+	b.isPlain = b.isPlain || len(b.come) > 0
 	b.opener, b.come, t.inPhases = t.tid, b.come[:0], t.inPhases || b.known
 }
 
@@ -123,7 +125,7 @@ func (t *thread) dropPolling() {
 
 // awaitWake has a thread wait for a futex's last. Unless barriers order the thread, it might have been served in another order.
 func (s *script) awaitWake(t *thread, f *futex) {
-	if s.await(t, f.wake); !f.known && !(t.inPhases && f.opener != 0) {
-		t.doubtLast(doubtOrder)
-	}
+	s.await(t, f.wake)
+	t.doubtLast(doubtOrder)
+	t.steps[len(t.steps)-1].ofTeam = f.isPlain
 }

@@ -55,15 +55,11 @@ func (s *script) cross(t *thread, e *event.Event) {
 	if wait.delay == 0 && wait.exchange == nil {
 		return
 	}
-	if x := wait.exchange; !t.allowed.pinned() && (x == nil || len(x.messages) > 0 || x.moves) && !t.sharesInPhases(e) {
-		wait.doubt = doubtPlacement
+	if x := wait.exchange; !t.allowed.pinned() && (x == nil || len(x.messages) > 0 || x.moves) {
+		// A team would wait for its pages and its barriers on any cores.
+		wait.doubt, wait.ofTeam = doubtPlacement, e.Kind == event.Fault || nameOf(e) == "futex"
 	}
 	t.wait(wait)
-}
-
-// sharesInPhases reports whether an event is one that a team of threads would have on any cores: a wait for a page or for a barrier.
-func (t *thread) sharesInPhases(e *event.Event) bool {
-	return t.inPhases && (e.Kind == event.Fault || nameOf(e) == "futex")
 }
 
 // exchangeOf returns nil if an event needs no message.

@@ -189,7 +189,7 @@ func (p *player) inConvoy(a *actor, count uint64) (_ uint64, cycles float64) {
 	}
 	count = min(count, a.lapLeft)
 	a.lapLeft -= count
-	if !a.steps[a.next].inPhases && c.together < proc.Quantum(uint64(p.now/p.cores[p.fastest[0]].cycle)) {
+	if !a.inPhases && c.together < proc.Quantum(uint64(p.now/p.cores[p.fastest[0]].cycle)) {
 		return count, 2
 	}
 	return count, 1

@@ -37,6 +37,9 @@ func (s *script) takePart(last bool) *part {
 		}
 		for i := range t.settled(last) {
 			step := &t.steps[i]
+			if step.ofTeam && t.inPhases {
+				step.doubt = 0
+			}
 			p.count(&t.progress)
 			p.count(step.counts)
 			s.noteDoubt(step)

@@ -81,7 +81,7 @@ type step struct {
 	leaves       bool   // that kernel afterwards
 	sleeps       bool   // its delay is a sleep
 	onlyAsRun    bool   // it takes no time where the model places threads
-	inPhases     bool   // as its thread was
+	ofTeam bool // its doubt does not hold if its thread works between barriers
 	doubt        doubts
 }
 
@@ -218,7 +218,7 @@ func (s *script) compute(t *thread, e *event.Event) {
 	s.keepBehind(t, count)
 	s.awaitFetches(t, e)
 	l, first := t.layout, len(t.steps)
-	work := step{instructions: count, tempo: tempo, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel, inPhases: t.inPhases}
+	work := step{instructions: count, tempo: tempo, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel}
 	work = t.followNews(work, e.Began)
 	work.leaves, work.kernelCycles = e.Kind == event.Leave, kernelCycles(s.costs, e)
 	t.steps = append(t.steps, work)

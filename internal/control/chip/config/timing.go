@@ -115,7 +115,7 @@ const (
 	simpleModel          = "simple"
 )
 
-// models are those of chips/models.toml.
+// models are those of chips/cores/models.toml.
 var models = sync.OnceValue(func() map[string]Timing {
 	var tables map[string]toml.Primitive
 	meta, err := toml.Decode(chips.Models, &tables)
@@ -127,7 +127,7 @@ var models = sync.OnceValue(func() map[string]Timing {
 		all[name] = t
 	}
 	if err != nil || len(meta.Undecoded()) > 0 {
-		panic(fmt.Sprint("chips/models.toml: ", err, meta.Undecoded()))
+		panic(fmt.Sprint("chips/cores/models.toml: ", err, meta.Undecoded()))
 	}
 	return all
 })
