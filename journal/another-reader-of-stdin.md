@@ -45,3 +45,39 @@ Seconds, in single runs on three kernels, on a host with a load of 300 to 440. A
 | 1,000 lines (3,893 bytes) through `while read`, from a file of the client's own | 1.2 | 1.5 |
 | the same, while the calling shell has it open too | not run | 9.4 |
 | three jobs share 25,000 reads of one pipe | 11 | 150 for two thirds |
+
+## Only a job that is alone hurries
+The allowance is gone. Every read waits, until the client finds that no other program can read the input. It looks at `/proc` after 128 calls, and again whenever their number has doubled. Even then a read waits after a pause of 10 ms.
+
+| who has the input open | verdict |
+|---|---|
+| The writer of a pipe, or another description of the file | No reader |
+| `timeout`, or a process with one thread that sleeps in `wait` and catches only SIGINT and SIGCHLD, if it is an ancestor with no other child | No reader. `dash` opens `<f` for a simple command itself, so without this [every script would crawl](bugs/bh3-a-holder-of-stdin-makes-reads-crawl.md) |
+| Any other process, or one of the command's session that hides its descriptors | A reader |
+| Anyone, if it is a FIFO | A reader |
+
+That is no proof. A process in another pid namespace, or another user's in another session, is not seen. A wrapper goes on if it alone is signalled, and a pipe can be opened through `/proc`.
+The old guard stays for those, and gives 125. To end them too, `pace.hurries` returns false, and every input costs what the rows with a rival do below.
+A job whose client is lost still reads on in what it was sent, as before.
+
+| also judged by reading | verdict |
+|---|---|
+| Take a block for good ahead of the job, as stdio does | No byte goes to two. But a pipe takes nothing back, so the next command would miss what the job left, with no race at all |
+| Park a file's offset at its end | A reader that was not seen meets the end in silence, where the guard is loud |
+
+A splice now claims its bytes as a read does, 4 KiB at a time if they go to a stream, since that is sure to have room for so much. If the write fails all the same and the job never reads them, the command says so.
+`sendfile` and `copy_file_range` ask for the offset, copy, and then set it on the host. On Linux too those are separate steps.
+
+Milliseconds for the whole `exec`, in single runs in turn, on three kernels and three cores of a host with a load of 80. The rival is a `sleep` that has the description.
+
+| | before | after |
+|---|--:|--:|
+| 100 MB from a file, by 128 KiB; by 4 KiB | 2,086; 2,394 | 1,801; 1,540 |
+| the same from a pipe | 1,663; 2,489 | 1,646; 3,038 |
+| `while read` over 100,000 lines | 2,922 | 2,212 |
+| with a rival: 100 MB from a file, by 128 KiB | 1,545 | 2,002 |
+| with a rival: 10 MB, by 4 KiB | 1,135 | 3,336 |
+| with a rival: `while read` over 2,000 lines | 1,093 | 9,701 |
+
+A shell that has the input and runs a pipeline counts as a rival, since it has two children.
+Jobs that share a pipe keep their turn for half a second while they read on, since each turn sends up to 1 MiB anew. With that, three took 7.1 s for 5,000 reads, and 7.3 s before all this. It was not timed by itself.
