@@ -16,7 +16,7 @@
 
 #include "../rookery.h"
 
-enum { PAGE = 4096, UNMAPS = 400, WRITERS = 10, COUNTS = 5000000, HOLDERS = 8, REVOKES = 100 };
+enum { PAGE = 4096, UNMAPS = 200, WRITERS = 10, COUNTS = 5000000, HOLDERS = 8, REVOKES = 100 };
 
 static long cores;
 static pthread_barrier_t gate;
@@ -43,8 +43,8 @@ static void run_threads(long count, void *(*work)(void *)) {
 static void *unmap(void *number) {
     long me = (long)number;
     move_to(me);
-    pthread_barrier_wait(&gate);
     for (int n = 0; n < UNMAPS; n++) {
+        if (n % 50 == 0) pthread_barrier_wait(&gate);
         volatile char *page = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
         need(page != MAP_FAILED, "mmap");
         if (n % 50 == 49) move_to(me + 1);
@@ -115,6 +115,7 @@ static void *revoke_or_hold(void *number) {
 
 int main(int argc, char **argv) {
     cores = sysconf(_SC_NPROCESSORS_ONLN);
+    move_to(0);
     signal(SIGSEGV, on_fault);
     if (argc == 2 && strcmp(argv[1], "unmap") == 0) run_threads(cores, unmap);
     else if (argc == 2 && strcmp(argv[1], "hot") == 0) run_threads(WRITERS, count);

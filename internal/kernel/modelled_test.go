@@ -12,14 +12,14 @@ import (
 	"rookery/internal/riscv/trace"
 )
 
-// told is what a job has told a client that wants every detail.
-type told struct {
+// details are what a job has told a client that wants every detail.
+type details struct {
 	events  []event.Event
 	samples []event.Sample
 	output  string
 }
 
-func runInDetail(chip *sim.Chip, arg string, meanwhile func()) (all told, _ error) {
+func runInDetail(chip *sim.Chip, arg string, meanwhile func()) (all details, _ error) {
 	client, err := chip.Attach(0, sim.AnyInstance)
 	if err != nil {
 		return all, err
@@ -48,7 +48,7 @@ func runInDetail(chip *sim.Chip, arg string, meanwhile func()) (all told, _ erro
 }
 
 // check wants the samples of each thread to stand for different instructions, and each message to follow one that its sender has had.
-func (all *told) check() error {
+func (all *details) check() error {
 	sampled, messages := map[[2]uint64]bool{}, 0
 	for _, s := range all.samples {
 		steps := 0

@@ -27,10 +27,10 @@ type footprints struct {
 	spinning              uint64
 	// waits counts the windows that were spent on polling, which say nothing of the thread's work. polled is its count of that, when this one began.
 	waits, polled uint64
-	pages                 []watchedPage
-	index                 map[event.Page]int
-	mutexes               []event.MutexUse
-	finished              []event.Footprint
+	pages         []watchedPage
+	index         map[event.Page]int
+	mutexes       []event.MutexUse
+	finished      []event.Footprint
 }
 
 type watchedPage struct {

@@ -62,7 +62,9 @@ func decodeFirst(code []byte) (_ riscv.Inst, size int) {
 }
 
 // hasPolled reports whether the thread has, since its last event.
-func (t *Thread) hasPolled() bool { return t.Stride != nil && t.Stride.polls.all != t.Stride.polls.told }
+func (t *Thread) hasPolled() bool {
+	return t.Stride != nil && t.Stride.polls.all != t.Stride.polls.told
+}
 
 // notePoll is for a thread that has stopped where every execution does. It tells of the word that the thread waits for, if any.
 func (t *Thread) notePoll() {

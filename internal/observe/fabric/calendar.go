@@ -23,15 +23,11 @@ func (c *calendar) book(now, at, length float64) (start, end float64) {
 		c.spans = append(c.spans[:0], span{at, at + length})
 		return at, at + length
 	}
-	for c.spans[0].to <= now {
-		c.spans = c.spans[1:]
+	if len(c.spans) == cap(c.spans) {
+		c.spans = slices.Delete(c.spans, 0, c.after(now))
+		c.spans = slices.Grow(c.spans, len(c.spans))
 	}
-	first, _ := slices.BinarySearchFunc(c.spans, at, func(s span, at float64) int {
-		if s.to < at {
-			return -1
-		}
-		return 1
-	})
+	first := c.after(at)
 	taken, next := span{at, at}, first
 	if next < len(c.spans) && c.spans[next].from <= at {
 		taken, next = c.spans[next], next+1
@@ -42,6 +38,27 @@ func (c *calendar) book(now, at, length float64) (start, end float64) {
 		taken.to = c.spans[next].to
 	}
 	taken.to += length
-	c.spans = slices.Replace(c.spans, first, next, taken)
+	if first == next {
+		c.spans = append(c.spans, span{})
+		copy(c.spans[first+1:], c.spans[first:])
+	} else if next > first+1 {
+		c.spans = append(c.spans[:first+1], c.spans[next:]...)
+	}
+	c.spans[first] = taken
 	return start, taken.to
+}
+
+// after returns the first span that does not end before a time. Most are booked near the end, so it looks from there in growing steps.
+func (c *calendar) after(time float64) int {
+	low, high := 0, len(c.spans)
+	for step := 1; high > low; step *= 2 {
+		probe := max(high-step, (low+high)/2)
+		if c.spans[probe].to < time {
+			low, step = probe+1, len(c.spans)
+		} else {
+			high = probe
+		}
+		step = min(step, len(c.spans))
+	}
+	return low
 }

@@ -147,33 +147,46 @@ func (n *Network) carry(m Message, at float64) (sent, arrived float64) {
 		cross(m.From, east)
 		cross(m.To, west)
 	} else {
-		for place := m.From; place != m.To; {
-			direction := n.towards(place, m.To)
-			cross(place, direction)
-			place = n.neighbour(place, direction)
+		x, y := m.From%n.width, m.From/n.width
+		for steps, back := n.way(x, m.To%n.width, n.width); steps > 0; steps-- {
+			cross(y*n.width+x, east+back)
+			x = next(x, back, n.width)
+		}
+		for steps, back := n.way(y, m.To/n.width, n.height); steps > 0; steps-- {
+			cross(y*n.width+x, south+back)
+			y = next(y, back, n.height)
 		}
 	}
 	return sent, n.handle(m.To, tail, float64(m.Count)*n.ends[m.To].receive)
 }
 
-func (n *Network) towards(place, goal int) (direction int) {
-	from, to, size := place%n.width, goal%n.width, n.width
-	if from == to {
-		from, to, size, direction = place/n.width, goal/n.width, n.height, south
+// way is the shortest along a row or a column of some size. If that is towards its start, back is 1.
+func (n *Network) way(from, to, size int) (steps, back int) {
+	if steps = to - from; steps < 0 {
+		steps, back = -steps, 1
 	}
-	forwards := to > from
-	if ahead := (to - from + size) % size; n.shape != config.Mesh {
-		forwards = 2*ahead < size || 2*ahead == size && from%2 == 0 // so that both ways get a half of the ties
+	if n.shape != config.Mesh && (2*steps > size || 2*steps == size && from%2 != back) { // each way gets a half of the ties
+		return size - steps, 1 - back
 	}
-	if forwards {
-		return direction
+	return steps, back
+}
+
+func next(at, back, size int) int {
+	switch at += 1 - 2*back; at {
+	case size:
+		return 0
+	case -1:
+		return size - 1
 	}
-	return direction + 1
+	return at
 }
 
 func (n *Network) neighbour(place, direction int) int {
-	step := [directions][2]int{east: {1, 0}, west: {n.width - 1, 0}, south: {0, 1}, north: {0, n.height - 1}}[direction]
-	return (place/n.width+step[1])%n.height*n.width + (place%n.width+step[0])%n.width
+	x, y := place%n.width, place/n.width
+	if direction < south {
+		return y*n.width + next(x, direction-east, n.width)
+	}
+	return next(y, direction-south, n.height)*n.width + x
 }
 
 // Switch stands for a crossbar, at one end of a Link.

@@ -18,8 +18,8 @@ import (
 type barrier struct {
 	// isPlain says that threads wait for it as they do for one, and that it has woken all of them.
 	known, isPlain bool
-	opener int32  // the last
-	come   []mark // since then
+	opener         int32  // the last
+	come           []mark // since then
 	// owed are the waits of its openers, until it is known.
 	owed []owedWait
 }
@@ -128,4 +128,13 @@ func (s *script) awaitWake(t *thread, f *futex) {
 	s.await(t, f.wake)
 	t.doubtLast(doubtOrder)
 	t.steps[len(t.steps)-1].ofTeam = f.isPlain
+}
+
+// trustBarriers is for a step of a thread that has turned out to work between barriers, and so is taken to wait for its team only there.
+func (s *step) trustBarriers() {
+	if s.doubt == doubtRelay || s.doubt == doubtMemory {
+		s.after, s.doubt = mark{}, 0
+	} else if s.ofTeam {
+		s.doubt = 0
+	}
 }

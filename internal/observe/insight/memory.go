@@ -13,6 +13,8 @@ import (
 // All that is known is that it got no further ahead of whoever set the flag than lockstep allows. So in one playing
 // threads that share memory keep that pace, and the job is unsound if this makes it much longer.
 //
+// Threads that work between barriers are taken to wait only there (barrier.go).
+//
 // A thread that waits keeps no pace, but what it hears it may relay through memory. So in another playing, what the others
 // ran after it was woken on the host must wait until it is woken on the chip.
 
@@ -130,7 +132,7 @@ func (c *convoy) lapLength() uint64 { return min(1024+c.together/32, proc.Slice/
 
 // mayRun reports whether an actor is near enough to the rest of a company to go on. If not, it is resumed when it is.
 func (p *player) mayRun(a *actor, with *company) bool {
-	if p.convoys == nil || !with.several() {
+	if p.convoys == nil || !with.several() || a.inPhases {
 		p.leaveConvoy(a)
 		return true
 	}
@@ -181,7 +183,6 @@ func (p *player) closeUp(c *convoy) {
 
 // inConvoy bounds what an actor is about to run by its lap, and says how many cycles each instruction takes. Within one quantum
 // of lockstep, threads run on the host in any order. So the first that they spend together may be one after the other.
-// Between barriers, they are taken to be side by side.
 func (p *player) inConvoy(a *actor, count uint64) (_ uint64, cycles float64) {
 	c := a.convoy
 	if c == nil || c.size == 1 {
@@ -189,7 +190,7 @@ func (p *player) inConvoy(a *actor, count uint64) (_ uint64, cycles float64) {
 	}
 	count = min(count, a.lapLeft)
 	a.lapLeft -= count
-	if !a.inPhases && c.together < proc.Quantum(uint64(p.now/p.cores[p.fastest[0]].cycle)) {
+	if c.together < proc.Quantum(uint64(p.now/p.cores[p.fastest[0]].cycle)) {
 		return count, 2
 	}
 	return count, 1

@@ -191,7 +191,10 @@ func (m *Model) Finish() (err error) {
 		return err
 	}
 	m.write(len(m.held), false)
-	end := m.stage.playLast(m.script.takePart(true))
+	end, err := m.stage.playLast(m.script.takePart(true))
+	if err != nil {
+		return err
+	}
 	m.WellPlaced, m.AsRun, m.path = end(billed).time, end(playing{asRun, 0}).time, end(billed).path
 	m.Unsound = unsound(m.script.doubted(), func(flipped doubts) float64 { return end(playing{byModel, flipped}).time })
 	return m.usage.timeline.close()

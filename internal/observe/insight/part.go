@@ -1,11 +1,10 @@
 package insight
 
 import (
-	"cmp"
 	"slices"
-	"sync"
 
 	"rookery/internal/control/chip/config"
+	"rookery/internal/parallel"
 )
 
 // A part is the steps that have been written since the last was played. There is no barrier between parts: each thread goes
@@ -37,8 +36,8 @@ func (s *script) takePart(last bool) *part {
 		}
 		for i := range t.settled(last) {
 			step := &t.steps[i]
-			if step.ofTeam && t.inPhases {
-				step.doubt = 0
+			if t.inPhases {
+				step.trustBarriers()
 			}
 			p.count(&t.progress)
 			p.count(step.counts)
@@ -101,13 +100,15 @@ type playing struct {
 // billed is the playing that gives the modelled time.
 var billed = playing{byModel, 0}
 
+// usualPlayings are those that a sound job needs.
+var usualPlayings = []playing{{asRun, 0}, billed, {byModel, leastTime}, {byModel, doubtUnseen | doubtMemory}, {byModel, doubtRelay}, {byModel, doubtUnseen}}
+
 // playings are all that the report may need.
 var playings = func() []playing {
-	all := []playing{{asRun, 0}, {byModel, 0}, {byModel, leastTime}, {byModel, doubtUnseen | doubtMemory}, {byModel, doubtRelay}}
+	all := slices.Clone(usualPlayings)
 	for bit := range explanations {
-		all = append(all, playing{byModel, 1 << bit})
 		if one := doubts(1) << bit; one != doubtUnseen {
-			all = append(all, playing{byModel, leastTime &^ one})
+			all = append(all, playing{byModel, one}, playing{byModel, leastTime &^ one})
 		}
 		if one := doubts(1) << bit; one != doubtUnseen && one != doubtSleeps { // for a job that turns out to have few sleeps
 			all = append(all, playing{byModel, leastTime &^ one &^ doubtSleeps})
@@ -142,20 +143,26 @@ func (p *part) alike(how playing) int {
 	})
 }
 
-// playAll is for a part that is not the last, when it is not known which playings will be asked for.
-func (s *stage) playAll(p *part) error {
-	players, failures := make([]*player, len(playings)), make([]error, len(playings))
-	var all sync.WaitGroup
-	for i, how := range playings {
-		if p.alike(how) == i {
-			all.Go(func() {
-				defer contain(&failures[i])
-				players[i] = s.play(p, i)
-			})
+// playSome plays a part in some ways side by side. Each result has the index of the first playing that is alike.
+func (s *stage) playSome(p *part, ways []playing) ([]*player, error) {
+	var distinct []int
+	for _, how := range ways {
+		if i := p.alike(how); !slices.Contains(distinct, i) {
+			distinct = append(distinct, i)
 		}
 	}
-	all.Wait()
-	if err := cmp.Or(failures...); err != nil {
+	players := make([]*player, len(playings))
+	return players, parallel.Each(len(distinct), len(distinct), func(i int) (err error) {
+		defer contain(&err)
+		players[distinct[i]] = s.play(p, distinct[i])
+		return nil
+	})
+}
+
+// playAll is for a part that is not the last, when it is not known which playings will be asked for.
+func (s *stage) playAll(p *part) error {
+	players, err := s.playSome(p, playings)
+	if err != nil {
 		return err
 	}
 	for _, t := range p.tallies {
@@ -178,13 +185,13 @@ func (s *stage) playAll(p *part) error {
 }
 
 // playLast returns a function that gives the job's end in one of the playings.
-func (s *stage) playLast(p *part) func(playing) ending {
-	times := map[int]ending{}
+func (s *stage) playLast(p *part) (func(playing) ending, error) {
+	players, err := s.playSome(p, usualPlayings)
 	return func(how playing) ending {
 		i := p.alike(how)
-		if _, known := times[i]; !known {
-			times[i] = s.play(p, i).ending
+		if players[i] == nil {
+			players[i] = s.play(p, i)
 		}
-		return times[i]
-	}
+		return players[i].ending
+	}, err
 }

@@ -81,7 +81,7 @@ type step struct {
 	leaves       bool   // that kernel afterwards
 	sleeps       bool   // its delay is a sleep
 	onlyAsRun    bool   // it takes no time where the model places threads
-	ofTeam bool // its doubt does not hold if its thread works between barriers
+	ofTeam       bool   // its doubt does not hold if its thread works between barriers
 	doubt        doubts
 }
 

@@ -66,8 +66,8 @@ func (s stretch) on(t *testing.T, keys string) Cost {
 
 func TestCyclesFollowFromTheKeys(t *testing.T) {
 	const (
-		wide   = "issue_width = 2\ncycles = {multiply = 4, multiply_interval = 2, divide = 20, load = 3, float = 5}\n"
-		caches = "l1d = '32KiB'\nl2 = '256KiB'\nmemory_latency = '100ns'\nmemory_bandwidth = '6400MB/s'\ncycles = {l2 = 12}\n"
+		wide    = "issue_width = 2\ncycles = {multiply = 4, multiply_interval = 2, divide = 20, load = 3, float = 5}\n"
+		caches  = "l1d = '32KiB'\nl2 = '256KiB'\nmemory_latency = '100ns'\nmemory_bandwidth = '6400MB/s'\ncycles = {l2 = 12}\n"
 		vectors = "vector = {add = 0.5, gather = 2}\n"
 	)
 	group := func(word uint32, logOfRegisters vector.Type) stretch {
