@@ -1,7 +1,6 @@
 package test
 
 import (
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -183,18 +182,20 @@ func TestTheTutorialStudiesTheThreeFailures(t *testing.T) {
 
 func TestAnOpenMPStencilOn64CoresHasASoundTime(t *testing.T) {
 	s := newStudy(t, "testdata/stencil.c", "-fopenmp")
-	s.write("chip.toml", "[[cores]]\ntype = 'a'\ncount = 64\n")
-	s.run("run --chip chip.toml --report r.json ./guest 2050 6")
-	r := s.report("r.json")
-	var work uint64
-	for _, f := range r.Functions {
+	const cores = "[[cores]]\ntype = 'a'\ncount = 64\n"
+	s.write("usual.toml", cores)
+	s.write("free.toml", "latency = '1ns'\n[costs]\nthread_cycles = 0\nfault_cycles = 0\n"+cores)
+	s.run("run --chip usual.toml --report usual.json --record job.rec ./guest 2050 6")
+	s.run("model job.rec --chip free.toml --report free.json")
+	usual, free := s.report("usual.json"), s.report("free.json")
+	if len(usual.Unsound)+len(free.Unsound) > 0 {
+		t.Errorf("it is unsound for %+v and %+v", usual.Unsound, free.Unsound)
+	}
+	var work uint64 // the rest is mostly spinning
+	for _, f := range free.Functions {
 		if strings.HasPrefix(f.Name, "main._omp_fn") {
 			work += f.Instructions
 		}
 	}
-	// Each core has a 64th of the work, and of the faults of two grids. Starting the threads and passing pages add a little.
-	least := (float64(work) + 2*2050*2050*8/4096*1000) / 64 / 1e9
-	if t.Logf("it takes %.2f ms, and its work %.2f", 1e3*r.ModelledSeconds, 1e3*least); len(r.Unsound) > 0 || math.Abs(r.ModelledSeconds/least-1.2) > 0.2 {
-		t.Errorf("that is far out, or unsound for %+v", r.Unsound)
-	}
+	wantMilliseconds(t, "where threads and pages are free", free.ModelledSeconds, float64(work)/64/1e6, 0.1)
 }

@@ -115,7 +115,7 @@ func (f *footprints) closeWindow(ticks uint64) {
 		gap := min(max(ticks/gapsInLife, uint64(len(f.pages))*gapPerPage), longestGap)
 		f.due = ticks + gap/2 + xxh3.Hash(le.AppendUint64(nil, ticks))%gap
 	}
-	if f.windows == windowsInBurst*burstsInFootprint {
+	if f.windows%windowsInBurst == 0 && f.windows-f.waits >= windowsInBurst*burstsInFootprint {
 		f.finish(ticks)
 	}
 }

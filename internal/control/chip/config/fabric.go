@@ -11,7 +11,7 @@ import (
 	"rookery/internal/lazy"
 )
 
-// Fabric is the network between the cores, in the model behind a report. docs/chip-file.md is its reference.
+// Fabric is the network between the cores, in the model behind a report. docs/fabric.md is its reference.
 // With the zero Fabric, every message takes the chip's Latency and none queues.
 type Fabric struct {
 	Topology Topology `toml:"topology" json:"topology"`

@@ -15,7 +15,7 @@ import (
 	"rookery/chips"
 )
 
-// Timing is what instructions take on a type of core, in the model behind a report. docs/chip-file.md is its reference.
+// Timing is what instructions take on a type of core, in the model behind a report. docs/cores.md is its reference.
 // The zero Timing is one cycle for each. Any other has all its fields filled in, from its Model where the chip file is silent.
 //
 // Invariant: no key outside Cycles and Vector means anything by zero, so a Timing that is written as TOML reads back the same.
