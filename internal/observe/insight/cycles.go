@@ -23,6 +23,8 @@ type CoreCycles struct {
 	Error   float64 `json:"sampling_error"`
 	// Functions has those with the most cycles, among those that were sampled.
 	Functions []FunctionCycles `json:"functions"`
+	// Unsampled is how many instructions are in functions that no sample has met. They count as the others do.
+	Unsampled uint64 `json:"unsampled_instructions"`
 }
 
 // Spent is some cycles, and how they divide among the causes.
@@ -77,6 +79,8 @@ func (m *Model) DescribeCycles(r *Report) {
 			name := f
 			if name.Instructions = 0; sampled[name] != nil && sampled[name].sampled > 0 {
 				c.Functions = append(c.Functions, FunctionCycles{f, spentOn(f.Instructions, &sampled[name].costs[i]), uint64(sampled[name].sampled)})
+			} else {
+				c.Unsampled += f.Instructions
 			}
 		}
 		slices.SortStableFunc(c.Functions, func(a, b FunctionCycles) int { return cmp.Compare(b.Cycles, a.Cycles) })
@@ -109,6 +113,9 @@ func (c *CoreCycles) table(r *Report) *table {
 	overloaded := overloads(r.Functions)
 	for _, f := range c.Functions[:min(len(c.Functions), mostRows)] {
 		add(f.Spent, f.Instructions, f.label(overloaded[f.Name]))
+	}
+	if c.Unsampled > 0 {
+		t.add(fmt.Sprintf("(%s of the instructions are in functions that no sample has met)", percent(float64(c.Unsampled)/float64(r.Counters.Instructions))))
 	}
 	return t
 }

@@ -104,7 +104,7 @@ func New(pace config.Pace) *Core {
 		vectorMultiply: computes(v.Multiply), vectorMultiply64: computes(v.Multiply64), vectorDivide: computes(v.Divide),
 		vectorFloat: computes(v.Float), vectorFloatDivide: computes(v.FloatDivide),
 		vectorReduce: computes(v.Reduce), vectorGather: computes(v.Gather), vectorCompress: computes(v.Compress),
-		vectorToScalar: {v.ToScalar, 0, vectorUnit, Vectors, Vectors},
+		vectorToScalar: {v.ToScalar, v.ToScalarInterval, vectorUnit, Vectors, Vectors},
 		vectorLoad:     moves(v.Load), vectorStore: moves(v.Store), segmentLoad: moves(v.SegmentLoad), segmentStore: moves(v.SegmentStore),
 		strided: moves(v.Strided), indexed: moves(v.Indexed),
 	}

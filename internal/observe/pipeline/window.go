@@ -211,6 +211,8 @@ func decodeVector(o operation, t vector.Type, size int) *operation {
 	switch o.class {
 	case vectorGather, vectorCompress:
 		v.size, v.table = v.size*float64(groups.A.Count), groups.A
+	case vectorToScalar:
+		v.size, v.most = 1, 0
 	case strided, indexed:
 		v.size = float64(v.most)
 		if in.Fields > longestSegment {

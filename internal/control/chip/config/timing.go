@@ -71,7 +71,9 @@ type VectorCycles struct {
 	Latency     float64 `toml:"latency" json:"latency"`
 	LoadLatency float64 `toml:"load_latency" json:"load_latency"`
 	ToScalar    float64 `toml:"to_scalar" json:"to_scalar"`
-	// Dispatch is for how long each register of the widest operand holds up the instructions that follow.
+	// ToScalarInterval is for how long an instruction with a scalar result holds the unit.
+	ToScalarInterval float64 `toml:"to_scalar_interval" json:"to_scalar_interval"`
+	// Dispatch is for how long each register of the widest operand but the first holds up the instructions that follow.
 	Dispatch float64 `toml:"dispatch" json:"dispatch"`
 
 	Add         float64 `toml:"add" json:"add"`
