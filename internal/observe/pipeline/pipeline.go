@@ -99,6 +99,7 @@ func New(pace config.Pace) *Core {
 		atomic:      {s.Atomic, s.Atomic, memoryUnit, Operands, Issue},
 		float:       {s.Float, s.FloatInterval, floatUnit, Operands, Issue},
 		floatDivide: {s.FloatDivide, s.FloatDivide, floatDivider, Division, Division},
+		setLength:   {v.SetLength, 0, noUnit, Vectors, Vectors},
 
 		vectorAdd: computes(v.Add), vectorLogic: computes(v.Logic), vectorShift: computes(v.Shift),
 		vectorMultiply: computes(v.Multiply), vectorMultiply64: computes(v.Multiply64), vectorDivide: computes(v.Divide),
@@ -148,6 +149,7 @@ type run struct {
 	scalars [scalarRegisters]moment
 	vectors [32]moment
 	units   [units]moment
+	storing bool                      // the last vector access did
 	retired [config.MaxWindow]float64 // by the instruction's number
 
 	buses  [levels]float64
@@ -191,6 +193,9 @@ func (c *Core) Time(w *Window, costs []Cost) {
 		}
 		if in.vector != nil {
 			r.open = moment{r.cycle + c.timing.Vector.Dispatch*(in.vector.registers-1), Vectors}
+			if in.vector.firstFault { // which may change vl
+				r.open.await(done)
+			}
 		}
 		lost := max(reached.at-progress-slot, 0)
 		progress += slot + lost
@@ -337,17 +342,18 @@ func (r *run) bring(line uint64, code bool, from level, at float64) (sent, there
 // vectorCycles is for how long a vector instruction holds its unit.
 func (r *run) vectorCycles(in *instruction) float64 {
 	v := &r.timing.Vector
-	each, size := r.prices[in.class].interval, in.vector.size
-	if (in.class == vectorLoad || in.class == vectorStore) && in.address%16 != 0 {
-		each += v.Misaligned
-	}
+	size := in.vector.size
 	if v.SkipsTail {
 		size *= float64(in.filled)
 	}
-	if in.vector.firstFault {
-		return max(each*size, 1) + v.FirstFault
+	busy := max(r.prices[in.class].interval*size, 1)
+	if in.class >= vectorLoad && in.vector.stores != r.storing {
+		busy, r.storing = busy+v.Turnaround, in.vector.stores
 	}
-	return max(each*size, 1)
+	if in.vector.firstFault {
+		busy += v.FirstFault
+	}
+	return busy
 }
 
 // awaitVectors lets an instruction go through its registers in turn, close behind the one that writes them.

@@ -62,6 +62,7 @@ const (
 	atomic
 	float
 	floatDivide
+	setLength
 
 	vectorAdd
 	vectorLogic
@@ -161,6 +162,8 @@ func decodeScalar(word uint32) *operation {
 		o.class, o.sources = floatDivide, floatSources(op, in)
 	case "floating-point arithmetic":
 		o.class, o.sources = float, floatSources(op, in)
+	case "vector setting":
+		o.class = setLength
 	case "vector load or store", "vector arithmetic":
 		o.class = vectorAdd
 	}

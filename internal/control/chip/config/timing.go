@@ -71,6 +71,8 @@ type VectorCycles struct {
 	Latency     float64 `toml:"latency" json:"latency"`
 	LoadLatency float64 `toml:"load_latency" json:"load_latency"`
 	ToScalar    float64 `toml:"to_scalar" json:"to_scalar"`
+	// SetLength is the same for vsetvl, and for an access to a control register.
+	SetLength float64 `toml:"set_length" json:"set_length"`
 	// ToScalarInterval is for how long an instruction with a scalar result holds the unit.
 	ToScalarInterval float64 `toml:"to_scalar_interval" json:"to_scalar_interval"`
 	// Dispatch is for how long each register of the widest operand but the first holds up the instructions that follow.
@@ -93,8 +95,8 @@ type VectorCycles struct {
 	Store        float64 `toml:"store" json:"store"`
 	SegmentLoad  float64 `toml:"segment_load" json:"segment_load"`
 	SegmentStore float64 `toml:"segment_store" json:"segment_store"`
-	// Misaligned is added to Load or Store, for an address that is no multiple of 16. FirstFault is added once to an instruction.
-	Misaligned float64 `toml:"misaligned" json:"misaligned"`
+	// These two are added once to an instruction: a load that follows a store or the other way round, and a fault-only-first load.
+	Turnaround float64 `toml:"turnaround" json:"turnaround"`
 	FirstFault float64 `toml:"first_fault" json:"first_fault"`
 	// These two are for each element.
 	Strided float64 `toml:"strided" json:"strided"`
