@@ -111,6 +111,8 @@ func TestModelAndCompareSayWhatIsWrong(t *testing.T) {
 	for args, want := range map[string]string{
 		"model short.rec":                      "short.rec: the record is cut short",
 		"model changed.rec":                    "changed.rec: the record is damaged",
+		"model a":                              "a is not a regular file",
+		"model job.rec --plot a.png":           "only SVG",
 		"model job.json":                       "job.json: it is not a record",
 		"model huge.rec":                       "huge.rec: it is not a record",
 		"model job.rec --chip typo.toml":       `"cores.modle"`,

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,6 @@ import (
 	"rookery/internal/control/chip/config"
 	"rookery/internal/observe/insight"
 	"rookery/internal/observe/record"
-	"rookery/internal/storage/hostfile"
 )
 
 func init() { commands = append(commands, modelCommand) }
@@ -48,7 +48,10 @@ report, and for several a row for each. With no --chip, it takes the one that th
 }
 
 func (f *modelFlags) run(path string) error {
-	file, err := hostfile.OpenRegular(path, os.O_RDONLY)
+	if extension := strings.ToLower(filepath.Ext(f.plot)); extension != "" && extension != ".svg" {
+		return fmt.Errorf("--plot draws only SVG, so its file cannot be called %s", f.plot)
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // a FIFO must not hold it up
 	if err != nil {
 		return err
 	}
@@ -56,6 +59,8 @@ func (f *modelFlags) run(path string) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
+	} else if !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file: a record must be one, since it is read more than once", path)
 	}
 	job, err := record.Open(file, info.Size())
 	if err != nil {

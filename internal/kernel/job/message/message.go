@@ -22,6 +22,7 @@ package message
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/chaos"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/ipc/socket/netmsg"
@@ -130,6 +131,10 @@ type Start struct {
 	Lockstep bool
 	// Detail is for a job that has both of those.
 	Detail event.Detail
+	// Jostle has threads that share memory take short turns, so that their races show.
+	Jostle bool
+	// Chaos, unless it is nil, has the job run as a seed chooses. It rules out Profile and Lockstep.
+	Chaos *chaos.Options
 	// Debug starts the first process halted, for a debugger: see package debug.
 	Debug bool
 	// Crashes asks for a debug.Crash when any of its processes has one.
