@@ -172,7 +172,7 @@ func TestTheTutorialStudiesTheThreeFailures(t *testing.T) {
 	moving, ours := waits("revoke", "ours", "cap_revoke")
 	_, naive := waits("revoke", "naive", "cap_revoke")
 	_, replicated := waits("revoke", "replicated", "cap_revoke")
-	if ours.Calls != 100 || ours.Messages < 100*2*4 || moving.Counters.Migrations < 800 || naive.Seconds < 1.5*ours.Seconds || replicated.Seconds < 1.5*ours.Seconds {
+	if ours.Calls != 100 || ours.Messages < 100*2*4 || moving.Counters.Migrations < 800 || naive.Seconds < 1.5*ours.Seconds || replicated.Messages < 2*ours.Messages || replicated.Seconds <= ours.Seconds {
 		t.Errorf("%d revokes send %d messages in %g s. Naive ones take %g s, and replicated ones %g", ours.Calls, ours.Messages, ours.Seconds, naive.Seconds, replicated.Seconds)
 	}
 	for _, plot := range []string{"unmap", "hot", "revoke"} {
