@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"os/exec"
 	"sync"
 	"testing"
 	"time"
@@ -65,4 +66,23 @@ func TestStreamsKeepToTheHostsMemory(t *testing.T) {
 			}
 		}))
 	})
+}
+
+// Each call is for more than a stream may have under way.
+func TestLargeCallsOnStreamsOfASmallHost(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	chip, dir := upWith(t, rookery(t), "--kernels", "4", "--host-memory", "200m", "--image", imageName), t.TempDir()
+	onHost(t, dir, "head -c 3M /dev/urandom >in")
+	for _, script := range []string{
+		"job dd bs=1M count=3 status=none <in >out", // a read of a file is not short
+		"job dd bs=100k status=none <in | cat >out",
+		"job cat <in >out",
+		"cat in | job dd bs=1M iflag=fullblock status=none >out",
+		"job sh -c 'dd bs=1M count=1 status=none; dd bs=2M count=1 status=none >&2' <in >out 2>&1",
+		`id=$(job --detach --dir . dd if=in bs=1M status=none </dev/null); "$0" attach --state "$state" $id </dev/null >out`,
+	} {
+		const job = `state=$1; job() { "$0" exec --state "$state" "$@"; }; `
+		run(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-ec", job+script+"; cmp in out; rm out", rookery(t).Path, chip.State)))
+	}
 }

@@ -35,6 +35,9 @@ A heap profile near 270 MiB found 12 MB alive in an instance (kept output, encod
 
 The last also halved the time, from 45 to 23 s, since each checkpoint had written that output again. Seven readers of a file of 60 MiB held 204 before the last step.
 
+That credit was less than one write to a file, which a client holds until it is whole. So `cat >file` hung on a small host, as an independent tester found.
+The rest of a write now needs no credit (`TestLargeCallsOnStreamsOfASmallHost`).
+
 **Test.** `TestStreamsKeepToTheHostsMemory`. It counts the chip's processes, as the reproducer did, and not the clients, which are their user's and may be on any machine.
 
 **Cost.** With under 512 MiB of `--host-memory` for each instance, logs are shorter, and so checkpoints more frequent. With under 160, so are collections.

@@ -114,7 +114,7 @@ func TestAStallHoldsAProcessAndWakesNone(t *testing.T) {
 		}
 		j := script("watches", `sleep 1000 & sleeper=$!; sleep 1000 & stopped=$!; kill -STOP $stopped
 			await() { until read -r _ _ state _ </proc/$1/stat; [ $state = $2 ]; do :; done; }
-			await $sleeper t; await $sleeper S; await $stopped t; await $stopped T`)
+			await $stopped T; for _ in 1 2 3; do await $sleeper t; await $sleeper S; done; await $stopped T`)
 		j.hardship = stall
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()

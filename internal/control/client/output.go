@@ -28,7 +28,7 @@ type output struct {
 	steps  []outputStep // among queued, in order
 	// joinedFrom is where the last of the host's writes begins in queued.
 	joinedFrom int
-	// partial is the start of a write whose rest has yet to come. It is far smaller than the credit.
+	// partial is the start of a write whose rest has yet to come. That needs no credit.
 	partial message.Data
 	// paired says that the writer is an outputPair, and last is the stream that it will then have turned to.
 	paired bool

@@ -94,10 +94,14 @@ type reader struct {
 type cursor struct {
 	offset int64
 	chunk  uint64 // offset is in this one or a later
+	// credit is overdrawn by the rest of a write that has been begun, since a client writes none of that until it is whole.
 	credit int
+	begun  bool
 	// deaf says that the client wants no more of the stream.
 	deaf bool
 }
+
+func (at *cursor) maySend() bool { return at.credit > 0 || at.begun }
 
 func newTranscript(lasting bool) *transcript {
 	return &transcript{lasting: lasting, kept: lasting, logs: [message.Streams]*streamLog{message.Stdout: {}, message.Stderr: {}}}
@@ -140,7 +144,7 @@ func (tr *transcript) room(n *node.Node, stream message.Stream) int {
 	case tr.reader == nil:
 		return int(max(0, tr.limit(n)-tr.size+tr.droppable()))
 	case tr.reader.cursors[stream].deaf:
-		return tr.reader.cursors[stream].credit
+		return max(0, tr.reader.cursors[stream].credit)
 	}
 	at := &tr.reader.cursors[stream]
 	return int(max(0, int64(at.credit)-(tr.logs[stream].end-at.offset)))
@@ -213,19 +217,19 @@ func (tr *transcript) send(n *node.Node) {
 		var oldest *chunk
 		var which message.Stream
 		for _, stream := range outputStreams {
-			if at := &r.cursors[stream]; tr.behind(stream) && (at.credit > 0 || r.inOrder) {
+			if at := &r.cursors[stream]; tr.behind(stream) && (at.maySend() || r.inOrder) {
 				if c := tr.logs[stream].seek(at); oldest == nil || c.order < oldest.order {
 					oldest, which = c, stream
 				}
 			}
 		}
 		at := &r.cursors[which]
-		if oldest == nil || at.credit == 0 || at.offset >= tr.sendable(which) {
+		if oldest == nil || !at.maySend() || at.offset >= tr.sendable(which) {
 			return
 		}
-		data, partial := oldest.toBreak(at.offset, int(min(int64(at.credit), tr.sendable(which)-at.offset)))
+		data, partial := oldest.toBreak(at.offset, int(min(chunkSize, tr.sendable(which)-at.offset)))
 		n.TellClient(r.client, message.Data{Stream: which, Bytes: data, Partial: partial, Edit: oldest.edit.After(at.offset - oldest.offset)})
-		at.offset, at.credit = at.offset+int64(len(data)), at.credit-len(data)
+		at.offset, at.credit, at.begun = at.offset+int64(len(data)), at.credit-len(data), partial
 		if !tr.lasting {
 			tr.logs[which].confirmed = at.offset
 		}
