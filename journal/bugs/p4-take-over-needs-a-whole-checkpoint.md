@@ -34,3 +34,8 @@ in the place of a delta, and gives up no hope. Nor does it conclude anything fro
 An independent attack read this fix and ran the audit's `small-disk` on new seeds, and found nothing in it.
 
 Another restarted, paused and killed the kernel's instance and the keepers while the reproducer's stream was being read, in four runs. The process was never killed.
+
+## A margin that killed (0.4.0)
+`TestASavedHeapIsNotKilledWhileItIsCopied` passed by its seed. With 5 MiB taken and 5 ms, 4 of 10 seeds told the machine to shrink, and any change of the simulator's timing could show that.
+The disk had 6,781 KiB free, and a whole checkpoint took 6,041 and would have freed more. It was refused for the 1,024 that such a one leaves to the logs, which only it could cut.
+A backup that has long waited already leaves a quarter of that, and now a leader does too: 0 of 10. The test is `TestAnOverdueCheckpointTakesTheLastRoom`.

@@ -162,6 +162,7 @@ func (v *saver) reservation(p *progress, whole bool) reservation {
 		o.growth = o.bytes
 	}
 	o.pays, o.wanted = o.growth <= v.entered/2+p.chunks.Freed || v.wouldPay(o.growth), v.wanted
+	o.overdue = v.hopelessSince != 0 && v.n.now > v.hopelessSince+roomWatch/2
 	o.lastResort = v.overrunAt > v.orderedAt && v.n.now > v.overrunAt+roomWatch/2
 	return o
 }

@@ -163,7 +163,15 @@ func (r *room) slight(bytes int64) bool {
 }
 
 // leastFree is what a chain leaves to the logs if it is to take the place of one that is no smaller, or has been promised its room.
-func (r *room) leastFree() int64 { return min(r.n.cfg.LogSpace/8, r.free/2) }
+// One that is overdue may leave less, since the logs that have grown meanwhile will be cut only by it.
+func (r *room) leastFree(overdue bool) int64 {
+	const lastPart = 4
+	least := min(r.n.cfg.LogSpace/8, r.free/2)
+	if overdue {
+		return least / lastPart
+	}
+	return least
+}
 
 // A reservation is what a checkpoint takes of each seat's disk.
 type reservation struct {
@@ -174,6 +182,8 @@ type reservation struct {
 	pays, forFiles, wanted bool
 	// lastResort says that the machine has been told to shrink, and has done all that it can.
 	lastResort bool
+	// overdue says that none has fitted for a while, and that waiting will not help.
+	overdue bool
 }
 
 // admits reports whether there is room for o on every seat, beside these claims. Seats that begin a new chain take turns
@@ -186,7 +196,7 @@ func (r *room) admits(o reservation, others Claim) bool {
 	case r.slight(r.seats*o.bytes) && (o.pays || o.wanted || r.free > logs):
 		return true
 	case o.growth == 0:
-		return left-o.bytes >= r.leastFree()
+		return left-o.bytes >= r.leastFree(o.overdue)
 	case o.pays && o.lastResort:
 		return left-(o.bytes-o.growth) >= logs/4
 	case o.pays:
@@ -220,14 +230,9 @@ func (r *room) timeFor(bytes int64) int64 {
 }
 
 // reserve claims what a backup is about to pull, and reports whether it fits. Its leader has provided for it, if that is on this host.
-// One that has long waited may leave less free, since the logs that have grown meanwhile will be cut only by what it pulls.
 func (r *room) reserve(bytes, since int64) bool {
-	const lastPart = 4
 	r.read(Claim{Writing: bytes})
-	least := r.leastFree()
-	if r.n.now > since+roomWatch/2 {
-		least /= lastPart
-	}
+	least := r.leastFree(r.n.now > since+roomWatch/2)
 	if r.others.Writing > 0 && r.n.now < since+roomGrace { // that will soon be over, and the logs grow meanwhile
 		least = r.n.cfg.LogSpace / 2
 	}

@@ -20,7 +20,7 @@ type hunger struct {
 
 // starves follows a refusal of room, and supposes so much more. What others have written of their new chains is missing from the free space only until they drop the old.
 func (r *room) starves(more int64) bool {
-	return r.need.Wanted > r.free+more+r.others.Writing-r.leastFree()
+	return r.need.Wanted > r.free+more+r.others.Writing-r.leastFree(false)
 }
 
 func (g *group) tellOfStarvation() {

@@ -301,15 +301,27 @@ func TestASavedHeapIsNotKilledWhileItIsCopied(t *testing.T) {
 		taken int64
 		delay time.Duration
 	}{{2 * mib, 20 * time.Millisecond}, {3 * mib, 5 * time.Millisecond}, {5 * mib, 5 * time.Millisecond}, {5 * mib, 60 * time.Millisecond}} {
-		c := beginCramped(t, sim.Options{Capacity: 32 * mib})
-		c.grow(23*mib/4, 0)
-		c.Occupy(0, row.taken)
-		c.SlowCheckpoints(row.delay, crampedKernels, crampedKernels+1)
-		for end := c.Now().Add(20 * time.Second); c.Now().Before(end); {
-			c.call(c.clients[0], toy.Job{Pages: 8, Cargo: make([]byte, 32<<10)})
-		}
-		if c.unharmed(); c.disk != machine.DiskHasRoom {
-			t.Errorf("%+v: the machine was told %d of the disk", row, c.disk)
-		}
+		beginCramped(t, sim.Options{Capacity: 32 * mib}).copySavedHeap(row.taken, row.delay)
+	}
+}
+
+func (c *cramped) copySavedHeap(taken int64, delay time.Duration) {
+	c.grow(23*mib/4, 0)
+	c.Occupy(0, taken)
+	c.SlowCheckpoints(delay, crampedKernels, crampedKernels+1)
+	for end := c.Now().Add(20 * time.Second); c.Now().Before(end); {
+		c.call(c.clients[0], toy.Job{Pages: 8, Cargo: make([]byte, 32<<10)})
+	}
+	if c.unharmed(); c.disk != machine.DiskHasRoom {
+		c.t.Errorf("with %d bytes taken and a delay of %v, the machine was told %d of the disk", taken, delay, c.disk)
+	}
+}
+
+// A checkpoint that frees more than it takes may leave the logs less than usual, or the machine would be told to shrink in its place.
+func TestAnOverdueCheckpointTakesTheLastRoom(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(6) {
+		c := beginCramped(t, sim.Options{Capacity: 32 * mib, Seed: seed})
+		c.copySavedHeap(5*mib, 5*time.Millisecond)
 	}
 }
