@@ -4,6 +4,7 @@ package progress
 import (
 	"fmt"
 	"os"
+	"strings"
 	"sync/atomic"
 )
 
@@ -55,3 +56,35 @@ func (c *Counter) Write(data []byte) (int, error) {
 	c.bytes.Add(int64(len(data)))
 	return len(data), nil
 }
+
+// A FileCounter counts files and their bytes. Nil counts nothing.
+type FileCounter struct{ files, bytes atomic.Int64 }
+
+// CountFiles makes a new FileCounter the report. With a total, that has a bar.
+func CountFiles(what string, total int) *FileCounter {
+	const width = 20
+	c := new(FileCounter)
+	Follow(func() string {
+		done := int(c.files.Load())
+		text := fmt.Sprintf("%s, %d files", what, done)
+		if total > 0 {
+			full := min(done, total) * width / total
+			text = fmt.Sprintf("%s [%s%s] %d of %d files", what, strings.Repeat("#", full), strings.Repeat("-", width-full), done, total)
+		}
+		if mib := c.bytes.Load() >> 20; mib > 0 {
+			text += fmt.Sprintf(", %d MiB", mib)
+		}
+		return text
+	})
+	return c
+}
+
+// Add counts files.
+func (c *FileCounter) Add(files int) {
+	if c != nil {
+		c.files.Add(int64(files))
+	}
+}
+
+// AddBytes counts some of their bytes.
+func (c *FileCounter) AddBytes(bytes int) { c.bytes.Add(int64(bytes)) }

@@ -14,8 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chipfiles"
@@ -160,12 +158,8 @@ func (e *Exporter) ReadFiles(ctx context.Context, jobs []message.Job, volumes []
 
 // readFiles is ReadFiles, with begin as for chipfiles.Proxy.Read.
 func (e *Exporter) readFiles(ctx context.Context, jobs []message.Job, volumes []string, begin func() (archive.Sink, error)) (changed []string, _ error) {
-	counted := func() (archive.Sink, error) {
-		sink, err := begin()
-		return countingSink{sink, progress.Count("fetched", 0)}, err
-	}
 	err := withProxy(ctx, e.Source, jobs, volumes, func(p *chipfiles.Proxy) (err error) {
-		changed, err = p.Read(counted, func(number int, use func(*chipfiles.Proxy) error) error {
+		changed, err = p.Read(begin, func(number int, use func(*chipfiles.Proxy) error) error {
 			return withNthProxy(ctx, e.Source, jobs, volumes, number, use)
 		})
 		return err
@@ -190,19 +184,6 @@ func (e *Exporter) readJobs(ctx context.Context, jobs []message.Job, stamps []St
 		}
 	}
 	return changed, nil
-}
-
-// A countingSink counts the bytes of files.
-type countingSink struct {
-	archive.Sink
-	counter *progress.Counter
-}
-
-func (s countingSink) Put(record proto.Message) error {
-	if data, isData := record.(*archive.Data); isData {
-		_, _ = s.counter.Write(data.Bytes) // which cannot fail
-	}
-	return s.Sink.Put(record)
 }
 
 func (e *Exporter) readJob(ctx context.Context, j message.Job, volumes []string, sink archive.Sink) (Flaws, error) {

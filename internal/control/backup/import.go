@@ -44,7 +44,7 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 			used = append(used, v.Name)
 		}
 	}
-	first, err := importFiles(ctx, c, used, r)
+	first, err := importFiles(ctx, c, used, r, f.inventory.Files())
 	if err != nil {
 		return err
 	}
@@ -117,16 +117,17 @@ func (f *File) importSettings(ctx context.Context, c *chip.Chip) error {
 }
 
 // importFiles returns the first job, if there is one.
-func importFiles(ctx context.Context, c *chip.Chip, volumes []string, r *archive.Reader) (first *archive.Job, _ error) {
+func importFiles(ctx context.Context, c *chip.Chip, volumes []string, r *archive.Reader, count int) (first *archive.Job, _ error) {
 	err := runImportProxy(ctx, c, volumes, func(p *chipfiles.Proxy) error {
 		w, err := chipfiles.NewWriter(p, c.Kernels())
+		counted := chipfiles.CountingSink(w, "writing", count)
 		for err == nil {
 			var next proto.Message
 			next, err = r.Next()
 			if first, _ = next.(*archive.Job); first != nil || err == io.EOF {
 				return w.Close()
 			} else if err == nil {
-				err = w.Put(next)
+				err = counted.Put(next)
 			}
 		}
 		return err

@@ -13,6 +13,8 @@ import (
 type file struct {
 	path string
 	stat
+	// listed is the inode number that its directory gave, before there was a stat.
+	listed uint64
 	target []byte
 	xattrs []*archive.Xattr
 	// link is an earlier name of the same file, if it has one.
@@ -46,17 +48,17 @@ func (p *Proxy) listBelow(level []*file) ([]*file, error) {
 func (p *Proxy) listWithin(level []*file, look func(string, *stat), wanted func(*file) bool) (all []*file, err error) {
 	unwanted := func(f *file) bool { return !wanted(f) }
 	for len(level) > 0 && err == nil {
-		for _, f := range level {
-			look(f.path, &f.stat)
-		}
+		p.eachAtHome(level, func(f *file) { look(f.path, &f.stat) })
 		err = p.flush()
 		level = slices.DeleteFunc(level, unwanted)
 		all = append(all, level...)
 		dirs := slices.DeleteFunc(level, func(f *file) bool { return !f.is(abi.S_IFDIR) })
 		level = nil
 		const openAtOnce = 256
-		for some := range slices.Chunk(dirs, openAtOnce) {
-			level = append(level, p.children(some)...)
+		for group := range p.byHome(dirs) {
+			for some := range slices.Chunk(group, openAtOnce) {
+				level = append(level, p.children(some)...)
+			}
 		}
 	}
 	slices.SortFunc(all, func(a, b *file) int { return strings.Compare(a.path, b.path) })
@@ -90,9 +92,7 @@ func (p *Proxy) children(dirs []*file) (found []*file) {
 				if len(entries) > 0 {
 					unfinished = append(unfinished, i)
 				}
-				for _, name := range direntNames(entries) {
-					found = append(found, &file{path: dirs[i].path + "/" + name})
-				}
+				found = appendDirents(found, dirs[i].path, entries)
 				return nil
 			}), sysGetdents, firstFD+i, countedOutput(maxTransfer/len(round)), maxTransfer/len(round))
 		}
@@ -104,25 +104,27 @@ func (p *Proxy) children(dirs []*file) (found []*file) {
 	return found
 }
 
-// direntNames parses what getdents64 gives.
-func direntNames(entries []byte) (names []string) {
+// appendDirents parses what getdents64 gives for a directory.
+func appendDirents(files []*file, dir string, entries []byte) []*file {
 	const lengthAt, nameAt = 16, 19
 	for ; len(entries) > 0; entries = entries[le.Uint16(entries[lengthAt:]):] {
 		name, _, _ := bytes.Cut(entries[nameAt:], []byte{0})
 		if string(name) != "." && string(name) != ".." {
-			names = append(names, string(name))
+			files = append(files, &file{path: dir + "/" + string(name), listed: le.Uint64(entries)})
 		}
 	}
-	return names
+	return files
 }
 
 // describe fills in the targets of links and the extended attributes. It asks for sizes first, so that a batch holds many calls.
 func (p *Proxy) describe(files []*file) error {
-	listSizes := make([]countedOutput, len(files))
-	for i, f := range files {
+	listSizes := map[*file]countedOutput{}
+	p.eachAtHome(files, func(f *file) {
 		name := p.enter(f.path)
 		p.call(func(size int64, _ []byte, errno error) error {
-			listSizes[i] = countedOutput(max(size, 0))
+			if size > 0 {
+				listSizes[f] = countedOutput(size)
+			}
 			if errno == abi.EOPNOTSUPP {
 				return nil
 			}
@@ -134,25 +136,22 @@ func (p *Proxy) describe(files []*file) error {
 				return nil
 			}), sysReadlinkat, abi.AT_FDCWD, name, countedOutput(maxPath), maxPath)
 		}
-	}
+	})
 	if err := p.flush(); err != nil {
 		return err
 	}
-	for i, f := range files {
-		if listSizes[i] > 0 {
-			p.listXattrs(f, listSizes[i])
-		}
-	}
+	files, p.counter = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return listSizes[f] == 0 }), nil
+	p.eachAtHome(files, func(f *file) { p.listXattrs(f, listSizes[f]) })
 	if err := p.flush(); err != nil {
 		return err
 	}
 	// With no buffer, a call gives the size. So the first round makes the buffers, and the second fills them.
 	for range 2 {
-		for _, f := range files {
+		p.eachAtHome(files, func(f *file) {
 			for _, x := range f.xattrs {
 				p.getXattr(f, x)
 			}
-		}
+		})
 		if err := p.flush(); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"rookery/internal/abi"
+	"rookery/internal/progress"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/image/utilities"
 )
@@ -71,6 +72,9 @@ type Proxy struct {
 	mayNotOwn bool
 	// inView says that it works on a job's own files, where /root and its like are names as any other.
 	inView bool
+	// roams says that it goes to the kernels whose files it works on (homes.go), and counts those.
+	roams   bool
+	counter *progress.FileCounter
 
 	data       []byte // that the queued calls point to
 	calls      []utilities.ProxyCall

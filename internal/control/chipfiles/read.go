@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"rookery/internal/abi"
+	"rookery/internal/progress"
 	"rookery/internal/storage/archive"
 )
 
@@ -28,8 +31,11 @@ func IsDisturbed(err error) bool {
 // Read gives a sink all the chip's own files. It returns those that changed meanwhile. If there are none,
 // the sink has had the files as they all were throughout the call of begin, which gives it.
 func (p *Proxy) Read(begin func() (archive.Sink, error), launch Launcher) (changed []string, _ error) {
+	p.roams = true
+	p.count("listing", 0)
 	files, err := p.list()
 	if err == nil {
+		p.count("reading attributes", len(files))
 		err = p.describe(files)
 	}
 	if err != nil {
@@ -40,9 +46,10 @@ func (p *Proxy) Read(begin func() (archive.Sink, error), launch Launcher) (chang
 		return nil, err
 	}
 	noteLinks(files)
-	if err := p.readRuns(splitIntoRuns(files), launch, sink); err != nil {
+	if err := p.readRuns(splitIntoRuns(files), launch, CountingSink(sink, "reading", len(files))); err != nil {
 		return nil, err
 	}
+	p.count("looking for changes", len(files))
 	after, err := p.list()
 	return differences(files, after), err
 }
@@ -203,4 +210,24 @@ func differences(before, after []*file) (paths []string) {
 		}
 	}
 	return paths
+}
+
+// CountingSink makes the report say how many of some files have been given to a sink, and how many bytes.
+func CountingSink(to archive.Sink, what string, total int) archive.Sink {
+	return countingSink{to, progress.CountFiles(what, total)}
+}
+
+type countingSink struct {
+	archive.Sink
+	counter *progress.FileCounter
+}
+
+func (s countingSink) Put(record proto.Message) error {
+	switch r := record.(type) {
+	case *archive.Entry:
+		s.counter.Add(1)
+	case *archive.Data:
+		s.counter.AddBytes(len(r.Bytes))
+	}
+	return s.Sink.Put(record)
 }

@@ -58,8 +58,9 @@ func (p *Proxy) readRuns(runs []*run, launch Launcher, sink archive.Sink) error 
 	for n := range turns {
 		turns[n] = make(chan struct{}, 1)
 		read := func(p *Proxy) error {
+			p.roams = true
 			for i := n; i < len(runs); i += len(turns) {
-				if err := p.readFiles(runs[i].files, queue{ctx, runs[i].records}); err != nil {
+				if err := p.readRun(runs[i].files, queue{ctx, runs[i].records}); err != nil {
 					return err
 				}
 				close(runs[i].records)

@@ -15,8 +15,10 @@ import (
 )
 
 // A file lives on the kernel that made it. The writer moves on to the next kernel after bytesPerKernel, so that all hosts share the files.
+// A name in a directory of another kernel takes a round trip. So among small files it waits for the next directory, up to mostPerKernel.
 const (
 	bytesPerKernel = 16 << 20
+	mostPerKernel  = 16 * bytesPerKernel
 	bytesPerName   = 1 << 10
 )
 
@@ -24,8 +26,8 @@ const (
 type Writer struct {
 	proxy *Proxy
 
-	kernels, kernel int
-	bytesHere       int
+	kernels, kernel      int
+	bytesHere, namesHere int
 
 	open *archive.Entry // the regular file whose Data comes
 	// dirs get their attributes last: new names would change their times, and inherit their groups and default ACLs.
@@ -44,7 +46,7 @@ func (w *Writer) Put(record proto.Message) error {
 	switch r := record.(type) {
 	case *archive.Entry:
 		w.finishFile()
-		w.spread()
+		w.spread(r)
 		w.create(r)
 	case *archive.Data:
 		w.write(r)
@@ -61,16 +63,16 @@ func (w *Writer) Close() error {
 	return w.proxy.flush()
 }
 
-func (w *Writer) spread() {
-	w.bytesHere += bytesPerName
-	if w.bytesHere < bytesPerKernel {
-		return
+func (w *Writer) spread(next *archive.Entry) {
+	w.bytesHere, w.namesHere = w.bytesHere+bytesPerName, w.namesHere+1
+	due := bytesPerKernel
+	if next.Type() != abi.S_IFDIR && w.bytesHere < w.namesHere*smallFile {
+		due = mostPerKernel
 	}
-	w.bytesHere, w.kernel = 0, (w.kernel+1)%w.kernels
-	var cpus [128]byte
-	cpus[w.kernel/8] = 1 << (w.kernel % 8)
-	// A kernel with no room refuses the move, and then it is right to stay.
-	w.proxy.call(func(int64, []byte, error) error { return nil }, sysSchedSetaffinity, 0, len(cpus), cpus[:])
+	if w.bytesHere >= due {
+		w.bytesHere, w.namesHere, w.kernel = 0, 0, (w.kernel+1)%w.kernels
+		w.proxy.moveTo(w.kernel)
+	}
 }
 
 func (w *Writer) create(e *archive.Entry) {

@@ -19,6 +19,7 @@ type Inventory struct {
 	sums    map[string]uint64 // by what the user calls each
 	dirs    map[string]bool   // among the chip's own files, and the jobs'
 	own     map[string]uint64 // the job whose own file a sum is of
+	files   int               // the chip's own
 	current string
 	inJob   bool
 	job     string // the last
@@ -28,6 +29,9 @@ type Inventory struct {
 
 // PageSize is the unit in which files have holes.
 const PageSize = 4096
+
+// Files counts the chip's own.
+func (inv *Inventory) Files() int { return inv.files }
 
 // Put implements Sink.
 func (inv *Inventory) Put(record proto.Message) error {
@@ -40,6 +44,7 @@ func (inv *Inventory) Put(record proto.Message) error {
 			inv.putOwn(r)
 			return nil
 		} else if !inv.inJob {
+			inv.files++
 			if inv.current = string(r.Path); r.Type() == abi.S_IFDIR {
 				inv.dirs[inv.current] = true
 			}

@@ -31,6 +31,8 @@ func main() {
 			check(os.Chdir(top))
 			describe(top, ".")
 		}
+	case "many":
+		many(must(strconv.Atoi(args[0])))
 	case "extents":
 		fmt.Print(extentsOf(must(os.Open(args[0]))))
 	case "write":
@@ -432,5 +434,24 @@ func takeStep(words []string) {
 			check(os.Mkdir(strings.Repeat("d", 250), 0o755))
 			check(os.Chdir(strings.Repeat("d", 250)))
 		}
+	}
+}
+
+// many has each of three kernels make so many files in a directory of its own. A few more, small and large, take turns in one directory.
+func many(count int) {
+	runtime.LockOSThread()
+	for kernel := range 3 {
+		var cpus unix.CPUSet
+		cpus.Set(kernel)
+		check(unix.SchedSetaffinity(0, &cpus))
+		dir := fmt.Sprint("/root/", kernel)
+		check(os.Mkdir(dir, 0o755))
+		for i := range count {
+			write(fmt.Sprint(dir, "/", i), fmt.Sprint(kernel, i))
+		}
+		for i := range 40 {
+			write(fmt.Sprint("/root/mixed-", i, "-", kernel), strings.Repeat(fmt.Sprint(kernel, i), 1<<(i%20)/8))
+		}
+		check(unix.Setxattr(dir+"/0", "user.kernel", []byte(dir), 0))
 	}
 }
