@@ -22,3 +22,5 @@ So a job may still slip in. The upgrade finds it on the copy, runs the old chip 
 ## Not done
 - `attach`, `cp` and `rookery riscv64` do not wait. They fail while the chip is stopped, and can be repeated.
 - A client from outside that begins while the hosts are stopped fails: their ports are closed, or have the keys of the copy.
+- **Rolling upgrades.** The version is one hash of all the source. The plan: hash apart what a replay, a frame, an RPC or a state file depends on, and compare only that between hosts. A host is then replaced by today's take-over and hand-back, and its
+  [memos](bugs/a7-majority-waits-for-one-instance.md) outlast that. The hard part is the line between the two: the controller, the supervisor and the folders' server all speak to their peers, and a hash of their types does not cover what they mean.

@@ -35,6 +35,7 @@ They add to C1 to C8. [spec/relay](../spec/relay) has them, with `-fan`.
 - **N1.** While no change of members is under way, a leader may choose a *fan*: voters other than itself that are a quorum. Each is sent the entry and a copy of the mail, which names its seat and the size of a quorum. [A fan has since come to have all four keepers](waves.md#the-day-beside-builds).
 - **N2.** Each passes its copy on by C4, and so only after its sync.
 - **N3.** The receiver keeps, for each sender, the greatest stamp that has come by each seat in the latest term. It takes a copy if a quorum of seats have reached its stamp, and otherwise drops it.
+- **N4** came [later](syncs-beside-the-loop.md): a leader that has synced the entry may send a copy of its own.
 
 The model holds with three seats (24,360 states), with a restart (454,116), and with five seats (217,829). Counting the leader, a seat twice, another term or an earlier stamp each fails within 10 steps.
 **A wrong guess:** that a learner in a fan would fail too. It held, also with five seats (2.8 million states). The code admits none all the same. A change between three seats and five is argued and not modelled:

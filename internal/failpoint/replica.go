@@ -80,6 +80,8 @@ const (
 	OneRelay Name = "OneRelay"
 	// NarrowFan has mail taken from as few backups as if the leader had written its own disk.
 	NarrowFan Name = "NarrowFan"
+	// OwnCopyUnwritten has a leader send a copy of its own for an entry that it has left off its disk.
+	OwnCopyUnwritten Name = "OwnCopyUnwritten"
 	// AppendInOldTerm has a seat append for the leader of its last entry, though it has voted since.
 	AppendInOldTerm Name = "AppendInOldTerm"
 	// VoteUnfed has a seat vote without the entries that its Raft has not been fed.

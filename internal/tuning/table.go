@@ -38,6 +38,11 @@ const (
 	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
 
+	// Commits between hosts.
+	SyncsBeside      // replica/barrier.go: a keeper syncs beside its loop
+	OverlappingSyncs // replica/barrier.go: it begins a sync before the last has ended
+	OwnCopies        // commit/fan.go: a leader that has written an entry is part of its mail's fan
+
 	// The rules for cores. The files are package cores's, unless they say otherwise.
 
 	Turns            // turns.go: a long computation claims a turn
@@ -93,6 +98,9 @@ var names = [count]string{
 	Announcements:    "announcements",
 	NameLoans:        "name-loans",
 	PrefixLoans:      "prefix-loans",
+	SyncsBeside:      "syncs-beside",
+	OverlappingSyncs: "overlapping-syncs",
+	OwnCopies:        "own-copies",
 	Turns:            "turns",
 	OldestFirst:      "oldest-first",
 	FreshFirst:       "fresh-first",

@@ -2,8 +2,8 @@ package main
 
 import "rookery/spec/search"
 
-// With -fan, mail also goes through several backups side by side, and its receiver counts the copies. Those are rules N1 to N3 of
-// journal/hop-between-hosts.md. The leader may have left the entry off its own disk, so the backups alone must be a majority.
+// With -fan, mail also goes through several backups side by side, and its receiver counts the copies. Those are rules N1 to N4 of
+// journal/hop-between-hosts.md. The leader may have left the entry off its own disk, so it counts only by a copy of its own, for which it writes that.
 
 // A tally is the receiver's: how far each seat is known to have written the log of one term.
 type tally struct {
@@ -16,6 +16,14 @@ func (m *model) fan(x *stepper) {
 	for t := uint8(1); t <= m.terms; t++ {
 		sent := &x.From.terms[t]
 		for index := sent.fanned + 1; sent.won && index <= sent.log.last; index++ {
+			if sent.log.at(index).term == t && m.wasInFan(sent, index, sent.candidate) {
+				x.Try(search.Step{Format: "the leader's own copy of the mail of entry %d of term %d arrives", A: index, B: t}, func(s *state) {
+					if m.variant != "fan-own-unwritten" {
+						s.terms[t].own = max(s.terms[t].own, index)
+					}
+					m.count(s, m.seatOf(sent.candidate), position{t, index})
+				})
+			}
 			for id := range m.seats + 1 {
 				if id != sent.candidate && sent.log.at(index).term == t && sent.written[index]&(1<<id) != 0 && m.wasInFan(sent, index, id) {
 					x.Try(search.Step{Format: "id %d's copy of the mail of entry %d of term %d arrives", A: id, B: index, C: t}, func(s *state) {
@@ -64,7 +72,7 @@ func (m *model) fanViolation(s *state) string {
 		fanned := position{t, s.terms[t].fanned}
 		var copies uint8
 		for i := range m.seats {
-			if i != s.terms[t].candidate && (s.seats[i].disk().holds(fanned) || s.wiped && i == m.seats-1) {
+			if (i != s.terms[t].candidate || s.terms[t].own >= fanned.index) && (s.seats[i].disk().holds(fanned) || s.wiped && i == m.seats-1) {
 				copies++
 			}
 		}

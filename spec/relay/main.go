@@ -33,6 +33,7 @@ var variants = map[string]string{
 	"report-unfed":    "a seat reports to a flush what Raft has been fed",
 
 	"fan-counts-leader": "a receiver counts the leader's disk",
+	"fan-own-unwritten": "a leader sends a copy of its own before it has written the entry",
 	"fan-counts-twice":  "a receiver counts two copies from one seat",
 	"fan-any-term":      "a receiver counts copies of other terms",
 	"fan-any-index":     "a receiver counts copies with earlier stamps",
@@ -123,6 +124,8 @@ type term struct {
 	written [maxLog + 1]idSet
 	// released is the last index whose mail has left, and fanned the last whose mail was taken from a fan.
 	released, fanned uint8
+	// own is the last entry that its leader had written when it sent a copy of its own.
+	own uint8
 }
 
 type flush struct {

@@ -27,6 +27,6 @@ func TestWrongVariantsFail(t *testing.T) {
 		"-restart":        {"any-id", "drop-old-log", "learner-relays", "half-joint"},
 		"-seats 5 -log 1": {"one-relay"},
 		"-restart -flush": {"learner-reports", "report-unfed"},
-		"-fan":            {"fan-counts-leader", "fan-counts-twice", "fan-any-term", "fan-any-index"},
+		"-fan":            {"fan-counts-leader", "fan-own-unwritten", "fan-counts-twice", "fan-any-term", "fan-any-index"},
 	})
 }

@@ -9,16 +9,20 @@ import (
 // So it sends a copy of the mail through each, side by side, and the receiver counts them. spec/relay has the model, and
 // journal/hop-between-hosts.md the rules.
 
-// A Fan is the Raft ids of backups that are a quorum without their leader. It has as many as it can, so that mail does not wait for the slowest.
+// A Fan is the Raft ids of seats that are a quorum. It has as many backups as it can, so that mail does not wait for the slowest.
 type Fan []uint64
 
-// AppendFan appends a fan (N1), or nothing if there is none.
-func (q Quorum) AppendFan(fan Fan) Fan {
+// AppendFan appends a fan (N1), or nothing if there is none. own is the leader's id if its copy can wait for its own disk, or else zero.
+// That is sent unless there is a backup to spare (N4).
+func (q Quorum) AppendFan(fan Fan, own uint64) Fan {
 	start := len(fan)
 	for _, b := range q.Backups {
 		if b.Votes && b.Fit && b.Eager {
 			fan = append(fan, b.ID)
 		}
+	}
+	if own != 0 && len(fan)-start <= Copies(len(q.Backups)+1) {
+		fan = append(fan, own)
 	}
 	if len(fan)-start < Copies(len(q.Backups)+1) {
 		return fan[:start]

@@ -23,7 +23,7 @@ func TestEveryFanIsAQuorumWithoutTheLeader(t *testing.T) {
 			if 2*len(usable) > seats {
 				want = usable
 			}
-			if fan := q.AppendFan(nil); !slices.Equal(fan, want) {
+			if fan := q.AppendFan(nil, 0); !slices.Equal(fan, want) {
 				t.Fatalf("%+v has the fan %v, want %v", q, fan, want)
 			}
 		})
@@ -51,6 +51,19 @@ func TestATallyCountsSeatsThatHaveTheStamp(t *testing.T) {
 	} {
 		if got := tally.Count(Copy{Seat: step.seat, Of: 3}, wire.Position{Term: step.term, Index: step.index}); got != step.want {
 			t.Errorf("%s: got %t, want %t", step.what, got, step.want)
+		}
+	}
+}
+
+func TestALeaderIsInItsFanUnlessABackupIsToSpare(t *testing.T) {
+	const own = 9
+	for fit, want := range []Fan{nil, nil, {1, 2, own}, {1, 2, 3, own}, {1, 2, 3, 4}} {
+		var q Quorum
+		for i := range 4 {
+			q.Backups = append(q.Backups, Backup{ID: uint64(i + 1), Votes: true, Eager: true, Fit: i < fit})
+		}
+		if fan := q.AppendFan(nil, own); !slices.Equal(fan, want) {
+			t.Errorf("with %d of 4 backups the fan is %v, want %v", fit, fan, want)
 		}
 	}
 }

@@ -80,7 +80,7 @@ type Config struct {
 	// Failed, if set, is told when the disk has failed. Another process should take this one's place once that may have passed.
 	// It will write its logs again. If they are in a journal, which has garbage too, they take so many bytes. Otherwise that is 0.
 	Failed func(err error, journalled int64)
-	// SyncLogs is for a Mode with flushes. It is as Host.Background, but may do the work and call done before it returns.
+	// SyncLogs is for a Mode with flushes, and for a keeper that saves by syncing. It is as Host.Background, but may do the work and call done before it returns.
 	SyncLogs func(work func() error, done func(error))
 	// Rescue is for a Mode with flushes. It has a Rescuer do an order, and then calls done as Host.Background does.
 	Rescue func(o commit.RescueOrder, done func(*commit.RescueReport))

@@ -5,7 +5,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/replication/commit"
+	"rookery/internal/tuning"
 )
 
 // This is the leader's side of append.go: which backups are shipped each window, and which relay its mail.
@@ -58,14 +60,20 @@ func (t *tracker) relays(stamp uint64, instance int) []uint64 {
 	if seat := slices.Index(t.g.seats, instance); seat >= 0 && seat != t.g.seat {
 		last = t.backup(seat).id
 	}
-	// A keeper that leads may have yet to write its journal, but no frame leaves before it has.
-	if q := t.quorum(t.g.store.Log.LastIndex()); t.keepersSync() {
-		t.route = q.AppendFan(t.route[:0])
+	// A keeper that leads may have yet to write its journal, but no path or copy of its own leaves before it has.
+	if q := t.quorum(t.g.store.Log.LastIndex()); t.fans() {
+		var own uint64
+		if (t.g.store.HasBeenGiven(stamp) || failpoint.On(failpoint.OwnCopyUnwritten)) && t.n.cfg.Switches.On(tuning.OwnCopies) {
+			own = t.g.id
+		}
+		t.route = q.AppendFan(t.route[:0], own)
 	} else {
 		t.route = q.AppendPath(t.route[:0], stamp, last)
 	}
 	for _, id := range t.route {
-		t.backup(seatOf(id)).relays = true
+		if id != t.g.id {
+			t.backup(seatOf(id)).relays = true
+		}
 	}
 	return t.route
 }
@@ -104,7 +112,7 @@ func (t *tracker) laneTo(b *backup, leisure bool) Lane {
 
 func (t *tracker) nextDue() int64 {
 	due := t.n.now + min(t.n.stretch(lapse), lapse+mostLapse)
-	if t.keepersSync() {
+	if t.fans() {
 		due += syncHedge
 	}
 	return due
@@ -176,7 +184,7 @@ func (t *tracker) feedAcks() {
 // expectCommit follows a call for an answer, which should take about one trip.
 func (t *tracker) expectCommit(trip int64) {
 	late := hedge
-	if t.keepersSync() {
+	if t.fans() {
 		late = syncHedge
 	}
 	if last := t.g.store.Log.LastIndex(); t.expected < last {
@@ -189,7 +197,7 @@ func (t *tracker) committed(index uint64) {
 	if t.hurryAt = never; t.expected > index {
 		t.expected = index
 	}
-	if t.keepersSync() {
+	if t.fans() {
 		for _, b := range t.backups {
 			b.eager = t.isFit(b)
 		}
@@ -238,7 +246,7 @@ func (t *tracker) preferFirstSeats() {
 		return !b.eager && t.isFit(b) && b.match >= t.released && t.n.now > b.lateAt+disgrace
 	})
 	for i, b := range slices.Backward(t.backups) {
-		if b.eager && 0 <= first && first < i && !t.keepersSync() {
+		if b.eager && 0 <= first && first < i && !t.fans() {
 			b.eager, t.backups[first].eager = false, true
 			return
 		}
@@ -249,7 +257,7 @@ func (t *tracker) preferFirstSeats() {
 func (t *tracker) findLate() {
 	for _, b := range t.backups {
 		if b.dueAt != 0 && t.n.reached(b.dueAt) {
-			b.dueAt, b.lateAt, b.late, b.overdue = 0, t.n.now, !t.keepersSync(), t.keepersSync()
+			b.dueAt, b.lateAt, b.late, b.overdue = 0, t.n.now, !t.fans(), t.fans()
 			t.lapse(b, b.match)
 		}
 	}

@@ -55,21 +55,32 @@ func (n *Node) syncLogs(done func()) {
 		done()
 		return
 	}
-	n.cfg.SyncLogs(y.Run, func(err error) {
+	n.syncBeside(y.Run, func() {
+		n.finishSync(y)
+		done()
+	})
+}
+
+// syncBeside calls done when a sync has succeeded, unless the Node has stopped by then.
+func (n *Node) syncBeside(sync func() error, done func()) {
+	n.cfg.SyncLogs(sync, func(err error) {
 		if n.groups == nil {
 			return
 		}
 		defer n.catch()
 		diskio.Must(err)
 		n.now = n.cfg.Host.Now()
-		n.finishSync(y)
 		done()
 	})
 }
 
-// finishSync also wakes the seats whose chunks the sync has made garbage. Nothing else may happen to them for minutes.
 func (n *Node) finishSync(y *wal.Sync) {
 	y.Finish()
+	n.wakeForChores()
+}
+
+// wakeForChores wakes the seats whose chunks a sync has made garbage. Nothing else may happen to them for minutes.
+func (n *Node) wakeForChores() {
 	for _, g := range n.groups {
 		if g.store.Chunks().HasChores() {
 			g.stepAt = min(g.stepAt, n.now+removalGap)

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/failpoint"
 	"rookery/internal/replication/commit"
 	"rookery/internal/replication/wal"
+	"rookery/internal/tuning"
 )
 
 // A commit needs a quorum and no more. So the leader ships each window at once only to that many backups, the eager
@@ -187,6 +188,11 @@ func (t *tracker) ails(b *backup) bool { return t.n.ails(t.g.seats[b.seat]) }
 
 func (t *tracker) keepersSync() bool {
 	return t.g.seat == 0 && t.n.cfg.Mode.SavesBySync() && t.n.cfg.Layout.Keepers() > 0
+}
+
+// fans reports whether mail goes through seats side by side. A stand-in's always has its own among them.
+func (t *tracker) fans() bool {
+	return t.keepersSync() || t.n.journal != nil && t.n.cfg.Mode.SavesBySync() && t.n.cfg.Switches.On(tuning.OwnCopies)
 }
 
 // onDisks is the last entry that is known to be committed. Raft may not have heard of that yet, or may count a write that the leader has put off.

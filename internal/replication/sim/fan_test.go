@@ -99,3 +99,22 @@ func TestMailDoesNotWaitForTheSlowestOfFourKeepers(t *testing.T) {
 		s.Close()
 	}
 }
+
+// Some kernels have lost a keeper, and others have stand-ins. Their leaders' own disks make up the fans.
+func TestAHopTakesNoLongerWithAHostLost(t *testing.T) {
+	t.Parallel()
+	const hops = 200
+	for _, failures := range []int{1, 2} {
+		s, client := crossed(t, sim.Options{Kernels: 10, Hosts: 5, Failures: failures, FarApart: true})
+		for id := range s.Layout().Instances() {
+			if s.Layout().HostOf(id) == 4 {
+				s.Kill(id)
+			}
+		}
+		s.call(client, toy.Job{Hops: hops})
+		if got := float64(s.timeOf(client, toy.Job{Hops: hops})) / float64(hops*crossing); got > 2.5 {
+			t.Errorf("bearing %d: a hop takes %.2f crossings, and 2 would do", failures, got)
+		}
+		s.Close()
+	}
+}

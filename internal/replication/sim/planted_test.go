@@ -93,6 +93,8 @@ var plantedBugs = []struct {
 		failpoints{failpoint.OneRelay}},
 	{"a fan that is a quorum only with the leader's disk", "TestMailThatTooFewKeepersHaveSynced", "has two histories|history is lost|diverged",
 		failpoints{failpoint.NarrowFan}},
+	{"a leader's own copy of mail whose entry it has not written", "TestMailThatTooFewKeepersHaveSynced", "has two histories|history is lost|diverged",
+		failpoints{failpoint.OwnCopyUnwritten}},
 	{"voting without the entries that Raft has not been fed", "TestChaosOnPaths", "has two histories|history is lost|diverged",
 		failpoints{failpoint.VoteUnfed}},
 	{"appending for a leader after voting for the next", "TestALeaderReturnsAtEachStepOfAnElection", "has two histories",

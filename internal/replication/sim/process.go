@@ -233,9 +233,23 @@ func (p *process) Background(work func() error, done func(error)) {
 func (p *process) syncLogs(work func() error, done func(error)) {
 	if p.logSyncs++; !p.disk.hung && p.chip.rand.IntN(8) == 0 {
 		done(work())
-	} else {
+	} else if p.chip.opts.Gated || p.disk.hung {
 		p.Background(work, done)
+	} else {
+		p.syncJournal(work, done)
 	}
+}
+
+// syncJournal takes about as long as a crossing, so that a keeper's syncs overlap, end out of order, and are cut short by faults.
+func (p *process) syncJournal(work func() error, done func(error)) {
+	const half = 100 * time.Microsecond
+	p.do(p.chip.now+int64(p.chip.between(0, half)), func() {
+		err := work()
+		p.do(p.chip.now+int64(p.chip.between(0, half)), func() {
+			done(err)
+			p.stepSoon()
+		})
+	})
 }
 
 func (p *process) Logf(format string, args ...any) {

@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"cmp"
+	"errors"
 	"sync"
 
 	"rookery/internal/replication/diskio"
@@ -19,6 +21,8 @@ type File struct {
 	// syncs counts those under way, which put off its closing.
 	syncs  int
 	closed bool
+	// spares are more descriptors of it, for syncs that overlap.
+	spares []diskio.File
 
 	mu      sync.Mutex
 	failure error
@@ -58,7 +62,52 @@ func (f *File) Close() error {
 	if f.closed = true; f.syncs > 0 {
 		return nil
 	}
-	return f.File.Close()
+	return errors.Join(f.File.Close(), f.closeSpares())
+}
+
+// closeSpares leaves those that are borrowed until the file is closed.
+func (f *File) closeSpares() (err error) {
+	for _, spare := range f.spares {
+		err = errors.Join(err, spare.Close())
+	}
+	f.spares = nil
+	return err
+}
+
+// openSpares comes before the first write. Linux then tells each of them of every failure.
+func (f *File) openSpares(disk diskio.Disk, count int) {
+	for range count {
+		spare, err := disk.Open(f.tail.File)
+		diskio.Must(err)
+		f.spares = append(f.spares, spare)
+	}
+}
+
+// borrow returns a spare, and puts the closing off until giveBack.
+func (f *File) borrow() (spare diskio.File) {
+	spare, f.spares = f.spares[len(f.spares)-1], f.spares[:len(f.spares)-1]
+	f.syncs++
+	return spare
+}
+
+func (f *File) giveBack(spare diskio.File) {
+	f.spares = append(f.spares, spare)
+	f.endSync()
+}
+
+func (f *File) endSync() {
+	if f.syncs--; f.closed {
+		diskio.Must(f.Close())
+	}
+}
+
+// syncThrough is Sync by a spare, and waits for no other before it begins.
+func (f *File) syncThrough(spare diskio.File) error {
+	err := spare.Sync()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failure = cmp.Or(f.failure, err)
+	return f.failure
 }
 
 func (f *File) unsynced() int64 { return max(0, f.owed-f.synced) }

@@ -19,8 +19,8 @@ import (
 // Journal is the Disk of a keeper. It keeps all the log files in one, so that one write and one sync serve
 // every group that has had an entry meanwhile: group commit. Other files pass through to the real disk.
 //
-// Invariant: no frame leaves the Node while the journal is dirty. So to the outside, a write to a log
-// is in the file as soon as it returns, and any sync that it asked for has been made.
+// Invariant: a frame that speaks for this disk leaves the Node only when the commit that was due is done. So to the outside,
+// a write to a log is in the file as soon as it returns, and any sync that it asked for has been made.
 //
 // The journal is a row of files named "journal.N", of which only the last grows. Each commit is one record.
 // A gap in the row is damage, unless a later record says that the journal itself has removed all before it: see leftOver.
@@ -29,6 +29,8 @@ type Journal struct {
 	policy      Policy
 	chip        uint32 // its nameSum
 	SegmentSize int64
+	// SyncsBeside says that its owner calls BeginCommit whenever WantsCommit.
+	SyncsBeside bool
 	// row is what the next record says of it.
 	row row
 
@@ -42,10 +44,12 @@ type Journal struct {
 	pending    journalRecord
 	data       []byte // of the pending writes
 	syncWanted bool
-	commits    uint64
-	unmarked   []*Store // whose marks wait for the commit
-	renamed    bool     // files of the real disk may have come or gone since its last Sync
-	buf        []byte
+	// begun and done count the commits.
+	begun, done uint64
+	rebased     []*Store // that wait for a Commit (beside.go)
+	unmarked    []*Store // whose marks wait for the commit
+	renamed     bool     // files of the real disk may have come or gone since its last Sync
+	buf         []byte
 }
 
 // A Segment is one file of a journal.
@@ -241,15 +245,22 @@ func (j *Journal) Last() *Segment { return j.Segments[len(j.Segments)-1] }
 
 // StartSegment begins the next segment.
 func (j *Journal) StartSegment() {
+	j.awaitSyncs()
 	s := &Segment{number: 1}
 	if len(j.Segments) > 0 {
 		s.number = j.Last().number + 1
+	}
+	if len(j.Segments) > 0 && j.Last().File != nil {
+		diskio.Must(j.Last().File.closeSpares())
 	}
 	later := j.policy.Mode.Flushes()
 	if later {
 		diskio.Must(j.syncSegments()) // so that only the last can have a hole
 	}
 	s.File = openFile(j.Disk, s.Name())
+	if j.SyncsBeside {
+		s.File.openSpares(j.Disk, MostSyncs)
+	}
 	j.Segments, j.renamed = append(j.Segments, s), true
 	if later {
 		diskio.Must(j.write(s, &journalRecord{boot: j.policy.Boot}))
@@ -273,25 +284,37 @@ func (j *Journal) fileFrom(name string, s *Segment) *journalFile {
 // Dirty reports whether anything waits for Commit.
 func (j *Journal) Dirty() bool { return len(j.pending.writes) > 0 || j.syncWanted }
 
-// Commit writes what is pending, and syncs it if any log has asked for that.
+// Commit writes what is pending, and syncs it if any log has asked for that, now or in a commit that is not done.
 func (j *Journal) Commit() error {
+	syncs := j.syncWanted || !j.HasDone(j.begun)
+	if err := j.startCommit(); err != nil {
+		return err
+	}
+	if syncs {
+		if err := j.syncSegments(); err != nil {
+			return err
+		}
+	}
+	j.syncWanted, j.done = false, j.begun
+	j.publishMarks()
+	return nil
+}
+
+func (j *Journal) startCommit() error {
 	if len(j.pending.writes) > 0 {
 		if err := j.writePending(); err != nil {
 			return err
 		}
 	}
-	if j.syncWanted {
-		if err := j.syncSegments(); err != nil {
-			return err
-		}
-	}
-	j.syncWanted = false
-	j.commits++
+	j.begun++
+	return nil
+}
+
+func (j *Journal) publishMarks() {
 	for _, s := range j.unmarked {
 		s.PublishMark()
 	}
 	j.unmarked = slices.Delete(j.unmarked, 0, len(j.unmarked))
-	return nil
 }
 
 func (j *Journal) syncSegments() error {
@@ -397,6 +420,7 @@ func (j *Journal) Live() (bytes int64) {
 
 // removeOldest leaves no gap in the row, whenever the power fails.
 func (j *Journal) removeOldest() {
+	j.awaitSyncs()
 	s := j.Segments[0]
 	j.syncWanted = j.syncWanted || j.policy.Mode.Flushes()          // what replaces it must be on the disk first (C8)
 	if err := j.Remove(s.Name()); !errors.Is(err, fs.ErrNotExist) { // which may be why it is not needed

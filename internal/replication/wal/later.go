@@ -98,9 +98,7 @@ func (y *Sync) Run() (err error) {
 func (y *Sync) Finish() {
 	for _, f := range y.files {
 		f.synced = max(f.synced, f.size)
-		if f.syncs--; f.closed {
-			diskio.Must(f.Close())
-		}
+		f.endSync()
 	}
 	if j := y.journal; j != nil && y.HasWork() {
 		diskio.Must(j.note(j.Last()))
@@ -115,10 +113,15 @@ func (y *Sync) Finish() {
 				s.note(log)
 			}
 		}
-		if l.changes > s.settledChanges {
-			s.settledChanges = l.changes
-			s.sweep(true)
-		}
+		l.settle()
+	}
+}
+
+// settle removes the files that were waiting for a sync which has ended.
+func (l logEnd) settle() {
+	if s := l.store; l.changes > s.settledChanges {
+		s.settledChanges = l.changes
+		s.sweep(true)
 	}
 }
 
