@@ -13,6 +13,7 @@ The copy then had a job that could not finish, the upgrade failed, and every hos
 The drain and each starting job hold locks on two bytes of the state folder itself, and each looks for the other's (`control/chip/drain.go`). Locks end with their processes, and the folder is the one thing that a switch does not move.
 On other hosts, `rookery host` holds the lock for as long as the caller's connection lasts. Between the switch and the start of `rookery host` no process is left to hold one, so there the new folder has a mark.
 
+A command gives the next what it had inherited itself, which Go's runtime has changed: ignored and blocked signals, and closed descriptors (`control/self/exec.go`).
 A client from outside has no copy of the new binary. To run one that a host sends would give every host's administrator the client's machine. So it runs whatever has been installed at its own path.
 
 ## Releases with no drain
@@ -20,7 +21,7 @@ Their clients know no lock. To make them refuse, the upgrade would have to chang
 So a job may still slip in. The upgrade finds it on the copy, runs the old chip again on all hosts, and waits anew. A serial client loses that race two times in three.
 
 ## Not done
-- `attach`, `cp` and `rookery riscv64` do not wait. They fail while the chip is stopped, and can be repeated.
+- `attach` and `cp` do not wait. They fail while the chip is stopped, and can be repeated.
 - A client from outside that begins while the hosts are stopped fails: their ports are closed, or have the keys of the copy.
 - **Rolling upgrades.** The version is one hash of all the source. The plan: hash apart what a replay, a frame, an RPC or a state file depends on, and compare only that between hosts. A host is then replaced by today's take-over and hand-back, and its
   [memos](bugs/a7-majority-waits-for-one-instance.md) outlast that. The hard part is the line between the two: the controller, the supervisor and the folders' server all speak to their peers, and a hash of their types does not cover what they mean.

@@ -15,6 +15,7 @@ import (
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
+	"rookery/internal/control/self"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/release"
 	"rookery/internal/replication/hostnet"
@@ -67,14 +68,14 @@ New jobs wait in their commands until this one is ended, as by Ctrl-C, and until
 }
 
 // openForJob is open for a command that starts a job. It waits while the chip is drained, for the job's timeout at most.
-// If the chip has been upgraded meanwhile, the command goes on as the new release.
-func (f *stateFlag) openForJob(ctx context.Context, timeout *time.Duration) (*chip.Chip, chip.Door, error) {
+// If the chip has been upgraded meanwhile, the command goes on as the new release, with argv. tell is told why it waits.
+func (f *stateFlag) openForJob(ctx context.Context, timeout *time.Duration, argv []string, tell func(string)) (*chip.Chip, chip.Door, error) {
 	const lookEvery = 200 * time.Millisecond
 	c, door, err := f.enter(ctx)
 	if !errors.Is(err, chip.ErrDraining) {
 		return c, door, err
 	}
-	say("waiting: %v, as for an upgrade", err)
+	tell(fmt.Sprintf("waiting: %v, as for an upgrade", err))
 	began := time.Now()
 	for err != nil && wait.Sleep(ctx, lookEvery) {
 		if *timeout > 0 && time.Since(began) >= *timeout {
@@ -85,7 +86,7 @@ func (f *stateFlag) openForJob(ctx context.Context, timeout *time.Duration) (*ch
 		switch {
 		case errors.Is(err, chip.ErrDraining):
 		case f.address == "" && err == nil && c.Build != release.Version():
-			return nil, nil, errors.Join(c.CheckBuild(), become(c.Path(statedir.BinaryName)))
+			return nil, nil, errors.Join(c.CheckBuild(), become(c.Path(statedir.BinaryName), argv))
 		case f.address == "" && err == nil && !c.IsRunning():
 			door.Close()
 			err = chip.ErrDown
@@ -95,7 +96,7 @@ func (f *stateFlag) openForJob(ctx context.Context, timeout *time.Duration) (*ch
 			return nil, nil, err
 		case errors.Is(err, hostnet.ErrRefused) && strings.Contains(err.Error(), release.Version()): // as every release refuses another
 			installed, _ := os.Executable() // with no path there is nothing to become
-			return nil, nil, errors.Join(err, become(installed))
+			return nil, nil, errors.Join(err, become(installed, argv))
 		} // from outside, hosts that an upgrade has stopped fail in all other ways
 	}
 	if *timeout > 0 {
@@ -121,9 +122,9 @@ func (f *stateFlag) enter(ctx context.Context) (c *chip.Chip, door chip.Door, er
 }
 
 // become runs this command again as another program. It returns nil if that is missing, or is this one.
-func become(program string) error {
+func become(program string, argv []string) error {
 	if !hostfile.Exists(program) || hostfile.SameContents(program, process.Self) {
 		return nil
 	}
-	return os.NewSyscallError("exec", syscall.Exec(program, os.Args, os.Environ()))
+	return self.Exec(program, argv)
 }

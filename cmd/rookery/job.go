@@ -82,7 +82,7 @@ func execCommand() *cobra.Command {
 		var err error
 		if *in != "" { // it may be what the job that it enters needs in order to end
 			c, err = state.open()
-		} else if c, door, err = state.openForJob(cmd.Context(), &jobFlags.job.Timeout); err == nil {
+		} else if c, door, err = state.openForJob(cmd.Context(), &jobFlags.job.Timeout, os.Args, sayLine); err == nil {
 			defer door.Close()
 			jobFlags.job.Started = func() { door.Close() }
 		}

@@ -65,16 +65,24 @@ func emulate(args []string) error {
 	if f.job.Emulated, err = q.emulated(); err != nil {
 		return err
 	}
+	var c *chip.Chip
+	if dir := os.Getenv(stateVariable); dir != "" { // before the limits are lifted, since it may begin again
+		var door chip.Door
+		c, door, err = (&stateFlag{dir: dir}).openForJob(context.Background(), &f.job.Timeout, append([]string{"rookery", emulatorName}, args...), sayOnTerminal)
+		if err != nil {
+			return fmt.Errorf("$%s: %w", stateVariable, err)
+		}
+		defer door.Close()
+		f.job.Started = func() { door.Close() }
+	}
 	if err := errors.Join(catchForProgram(), liftLimits()); err != nil {
 		return err
 	}
 	if f.insight.log = q.logFile; q.strace {
 		f.insight.filter = "all"
 	}
-	if dir := os.Getenv(stateVariable); dir == "" {
+	if c == nil {
 		err = f.runAlone(context.Background(), emulatorChip(), q.argv)
-	} else if c, failure := chip.Open(dir); failure != nil {
-		return fmt.Errorf("$%s: %w", stateVariable, failure)
 	} else {
 		err = f.runOn(context.Background(), c, q.argv)
 	}
@@ -82,6 +90,13 @@ func emulate(args []string) error {
 		return sig.raise()
 	}
 	return err
+}
+
+// sayOnTerminal leaves any other stderr to the program, since a test's may be compared.
+func sayOnTerminal(text string) {
+	if inForeground(os.Stderr) {
+		sayLine(text)
+	}
 }
 
 // beginOnOneCore spares a short test the threads and the caches that Go makes for each core that it uses. See journal/drop-in.md.

@@ -70,6 +70,16 @@ func Enter(state string) (Door, error) {
 	return door, nil
 }
 
+// drainWarning is for a status. It is empty unless new jobs wait on this host.
+func (c *Chip) drainWarning() []string {
+	door, err := Enter(c.State)
+	if err != nil {
+		return []string{"new jobs wait, for `rookery drain` or an upgrade"}
+	}
+	door.Close()
+	return nil
+}
+
 // EnterFromOutside is Enter at any host.
 func (c *Chip) EnterFromOutside(ctx context.Context) (Door, error) {
 	var door Door

@@ -63,7 +63,7 @@ type Status struct {
 	Usage  []HostUsage     `json:"usage"`
 	// Uses counts how often the living instances have used each short cut and rule.
 	Uses tuning.Uses `json:"uses"`
-	// Warnings say what is full.
+	// Warnings say what is full, or keeps new jobs waiting.
 	Warnings []string `json:"warnings"`
 	// Durability is the one in force, which may be more than was asked for.
 	Durability hostnet.Durability `json:"durability"`
@@ -130,6 +130,7 @@ func (c *Chip) status(ctx context.Context, d controller.Depth) Status {
 	go func() { hosts <- c.feelHosts(ctx) }()
 	s := c.statusOfKernels(ctx, d)
 	s.Hosts, s.Supervisor, s.FolderServer = <-hosts, c.SupervisorProcess().PID(), c.FolderServer()
+	s.Warnings = append(s.Warnings, c.drainWarning()...)
 	c.keepFromFalling(s.Kernels)
 	for _, k := range s.Kernels {
 		s.Counters = s.Counters.Plus(k.Counters)

@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -40,6 +41,7 @@ func TestNewJobsWaitWhileAChipIsDrained(t *testing.T) {
 	drain := s.start("drain").says("waiting for jobs to finish")
 	late := s.start("exec", "echo", "ran").says(waiting)
 	s.start("exec", "--timeout", "1s", "true").ends(124, waiting)
+	s.start("status").ends(0, "new jobs wait")
 	running.finish()
 	drain.says("drained\n")
 	same(t, "the jobs", strings.TrimSpace(s.do("jobs", "--json")), "[]")
@@ -60,6 +62,26 @@ func TestJobsWaitThroughAnUpgrade(t *testing.T) {
 	for _, job := range late {
 		job.ends(0, "ran\n")
 	}
+}
+
+// The new release's command must inherit what the old one's did.
+func TestAnEmulatedProgramWaitsThroughAnUpgradeInSilence(t *testing.T) {
+	t.Parallel()
+	old := newChip(t, otherVersion(t))
+	emulate := func() *exec.Cmd {
+		cmd := old.with("/bin/sh").bare("-c", `trap '' USR1; ulimit -t 1000; exec "$@" <&-`, "sh", old.binary, "riscv64", guest(t), "inheritance")
+		cmd.Env = append(cmd.Env, "ROOKERY_STATE="+old.state)
+		return cmd
+	}
+	want := start(t, emulate()).ends(0)
+	running := old.startHeld()
+	upgrade := old.with(thisVersion(t)).start("upgrade").says("waiting for jobs to finish")
+	late := start(t, emulate())
+	old.start("exec", "--timeout", "1s", "true").ends(124) // by when it waits, as a rule
+	same(t, "the output during the drain", late.String(), "")
+	running.finish()
+	upgrade.ends(0)
+	same(t, "the output", late.ends(0), want)
 }
 
 // One host's upgrade drains them all. A command from outside goes on as the program that has been installed in its place.

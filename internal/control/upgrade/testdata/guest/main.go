@@ -31,6 +31,10 @@ func main() {
 			check(os.Chdir(top))
 			describe(top, ".")
 		}
+	case "inheritance":
+		var cpu unix.Rlimit
+		check(unix.Getrlimit(unix.RLIMIT_CPU, &cpu))
+		fmt.Println(signal.Ignored(unix.SIGUSR1), cpu, must(os.Readlink("/proc/self/fd/0")))
 	case "many":
 		many(must(strconv.Atoi(args[0])))
 	case "extents":
