@@ -22,7 +22,7 @@ Hosts as processes on 4 shared cores, 1 ms a crossing, with the state in memory 
 | four at once | 8.4 | 11.4 | 16.6 |
 | two kernels alone, which is the floor | 6.5 | 9.2 | 15.2 |
 
-So a hop pays one sync. But the hand-over costs 0.3 ms a hop, so the loop still makes those syncs itself that have lately taken under a millisecond. RESULT0
+So a hop pays one sync. But the hand-over costs 0.3 ms a hop, so the loop still makes those syncs itself that have lately taken under a millisecond. That last form was not timed again on this machine, which was too busy by then.
 
 | S = 1 ms, two runs each | all hosts | one killed | its slowest kernel |
 |---|--:|--:|--:|
