@@ -20,7 +20,7 @@ The order of last uses fills an LRU cache of any shape as the stretch would have
 A thread's caches are also kept from one sample to the next. A way that no sample has filled hits with the chance that the process's resident memory gives it.
 
 A period is a 24th of the thread's life so far, so the number of samples grows with the logarithm of its length. Up to a quarter of a young thread is traced, and 512 Ki instructions in each period of an old one.
-The interpreter has one test for nil more. A loop of its own would have spared that, but would have had to repeat whatever the interpreter learns later.
+The interpreter has one test for nil more, which is 1.5% of its host instructions by callgrind, and translated code has none. A loop of its own would have spared that, but would have had to repeat whatever the interpreter learns later.
 
 ## The pipeline
 One pass, with a time for each register and unit, serves cores in order and out of order. Three things came from the references:

@@ -37,7 +37,7 @@ type insightFlags struct {
 func (f *insightFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	// These show what a job calls, and where its time would go. They are off because the job pays: compiles take two to five times
-	// as long with --profile, --report or --record, and --trace shares the report's lockstep. --strace was not timed. Turn them on to study a
+	// as long with any but --strace, and more while translations are cold. --strace was not timed. Turn them on to study a
 	// job, and not to time it on the host. See journal/exact-counts.md and journal/lockstep.md.
 	flags.StringVar(&f.filter, "strace", "", "show all system calls, or only some `CALLS`: --strace=openat,execve or --strace='!futex'")
 	flags.Lookup("strace").NoOptDefVal = "all"
