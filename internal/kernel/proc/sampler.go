@@ -15,8 +15,9 @@ import (
 //
 // Invariant: a stretch begins, changes its part and ends by the thread's ticks alone.
 type sampler struct {
-	started     uint64 // the thread's Ticks at its exec
-	from, until uint64 // of the period
+	started       uint64 // the thread's Ticks at its exec
+	from, until   uint64 // of the period
+	warmth, steps uint64 // the lengths of its stretch's parts
 	// due is when the stretch begins, or its present part ends. It is zero until a period is planned.
 	due      uint64
 	recorder *trace.Recorder // during the stretch
@@ -24,17 +25,11 @@ type sampler struct {
 }
 
 const (
-	// A period is a part of the thread's life so far, or of its job's on this kernel. So a short job has enough samples, and one that is
-	// long, or has many short threads, pays little.
-	periodsInLife, periodsInJob   = 24, 512
-	shortestPeriod, longestPeriod = 1 << 13, 1 << 27
+	// A period is a part of the thread's life so far, so that a short one has enough samples and a long one pays little.
+	periodsInLife, shortestPeriod, longestPeriod = 24, 1 << 13, 1 << 27
+	// A job of many short threads would pay much. So a period is also a part of the job's life on this kernel, up to a bound.
+	periodsInJob, longestForJob = 32, 1 << 22
 )
-
-// parts returns the lengths of those of the period's stretch.
-func (s *sampler) parts() (warmth, steps uint64) {
-	period := s.until - s.from
-	return min(max(min(period/4, 1<<16), period/16), 1<<19), min(max(period/32, 1<<10), 1<<12)
-}
 
 // inherit returns the sampler of a child, or of a thread that starts a program.
 func (s *sampler) inherit(ticks uint64) *sampler {
@@ -46,10 +41,11 @@ func (s *sampler) inherit(ticks uint64) *sampler {
 
 // plan begins the next period.
 func (s *sampler) plan(ticks, ofJob uint64) {
-	period := min(max((ticks-s.started)/periodsInLife, ofJob/periodsInJob, shortestPeriod), longestPeriod)
+	own := min(max((ticks-s.started)/periodsInLife, shortestPeriod), longestPeriod)
+	period := max(own, min(ofJob/periodsInJob, longestForJob))
 	s.from, s.until = s.until, s.until+period
-	warmth, steps := s.parts()
-	s.due = max(s.from+xxh3.Hash(le.AppendUint64(nil, ticks^ofJob<<32))%(period-warmth-steps), ticks, 1)
+	s.warmth, s.steps = min(max(min(period/4, 1<<16), own/16), 1<<19), min(max(period/32, 1<<10), 1<<12)
+	s.due = max(s.from+xxh3.Hash(le.AppendUint64(nil, ticks^ofJob<<32))%(period-s.warmth-s.steps), ticks, 1)
 }
 
 // traceIfDue returns what the core is to tell of the thread's next instructions, or nil. It cuts the budget where that changes.
@@ -62,8 +58,7 @@ func (t *Thread) traceIfDue(budget *uint64) func(riscv.Traced) {
 		s.plan(t.Ticks, t.Process.Account.Counters.Instructions)
 	}
 	if s.recorder == nil && t.Ticks >= s.due {
-		warmth, _ := s.parts()
-		s.recorder, s.due = new(trace.Recorder), t.Ticks+warmth
+		s.recorder, s.due = new(trace.Recorder), t.Ticks+s.warmth
 	}
 	if *budget = min(*budget, max(s.due, t.Ticks+1)-t.Ticks); s.recorder == nil {
 		return nil
@@ -81,8 +76,7 @@ func (t *Thread) advanceSample() {
 	switch {
 	case s == nil || s.recorder == nil || t.Ticks < s.due:
 	case !s.recorder.Detailed:
-		_, steps := s.parts()
-		s.recorder.Detailed, s.due, s.polled = true, t.Ticks+steps, t.Stride.polls.all
+		s.recorder.Detailed, s.due, s.polled = true, t.Ticks+s.steps, t.Stride.polls.all
 	default:
 		if s.polled == t.Stride.polls.all { // or else it was waiting, which says nothing of its work
 			t.diary().addSample(t.finishSample(s))
