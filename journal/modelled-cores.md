@@ -19,7 +19,9 @@ Only the last was built. The others were worked through on paper.
 The order of last uses fills an LRU cache of any shape as the stretch would have, and its size is bounded by the lines and not by the length. This is the memory timestamp record of Barr and others.
 A thread's caches are also kept from one sample to the next. A way that no sample has filled hits with the chance that the process's resident memory gives it.
 
-A period is a 24th of the thread's life so far, so the number of samples grows with the logarithm of its length. Up to a quarter of a young thread is traced, and 512 Ki instructions in each period of an old one.
+A period is a 24th of the thread's life so far, up to 32 Mi instructions. Up to a quarter of a young thread is traced, and 512 Ki instructions in each period of an old one.
+With periods of up to 128 Mi, eight compiles had a doubt of 9 to 11%, at two standard errors, and now have 5 to 7%. Three runs of them were modelled at 2.79, 2.67 and 2.96 s, the last with today's periods: their time is that of one thread.
+A period is also a 32nd of what the job has run on its kernel, up to 4 Mi. With a 512th, recording 1,024 short processes took 87 s of CPU, and it now takes 35. The modelled time moved by 0.2%.
 The interpreter has one test for nil more, which is 1.5% of its host instructions by callgrind, and translated code has none. A loop of its own would have spared that, but would have had to repeat whatever the interpreter learns later.
 
 ## The pipeline

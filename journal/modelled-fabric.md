@@ -13,6 +13,8 @@ A call that waited for another kernel took one round trip, so an `munmap` took 2
 A message has a stage, and leaves when its kernel has had those of lesser stages. That is one number, needs no renumbering when trails are joined, and makes a home wait for the slowest holder in the model, and not for the one that was slowest on the host.
 A job that is not modelled pays one comparison in each step and each send.
 
+In the tutorial's unmaps and revokes, the model sends 86% and 97% as many messages as the runs counted, and in a build 64%. The rest are balancing, pages sent ahead, and what follows notices.
+
 Threads that the kernels gathered send nothing, though the model spreads them. So pages that they fight over, and unmaps of pages that others had, get made-up messages.
 
 ## Queues

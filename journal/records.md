@@ -16,3 +16,18 @@ Package codec is faster than gob and safe against any bytes, but has no names of
 A file that was made to have right checksums can still make the reader allocate far more than its size.
 
 A record cannot know what the job would have done on other cores. So a chip that lacks an extension which the job used, or its length of vectors, is refused, and the threads stay as many as they were.
+
+## What it costs
+Seconds of CPU, on two cores of an EPYC that others kept at a load of over 200. Each is one run, on a new chip, whose translations are cold.
+
+| job | plain | recorded | the record | `model`, for one chip | of the recorded run |
+|---|---|---|---|---|---|
+| 8 files of Lua by `make -j8`: 22.6 billion instructions | 21 | 166 | 19 MB | 1.2 on a mesh of 8 `x60`; 2.1 with `x100` too; 0.4 with no model | 1% |
+| 1,024 CoreMarks of 30 iterations: 11.0 billion | 10 | 35 | 4 MB | 1.9 on a mesh of 1,024 `x60` | 5% |
+| the tutorial's 12,800 unmaps on 64 kernels | | 3.3, by the clock | under 1 MB | 0.35; about 2 by the clock with broadcasts | about 6%; over half |
+
+So the goal of a tenth is met, but for broadcasts, where the model must send 160 times the messages that the run did. Against the plain run the CoreMarks' model takes 18%.
+
+ZSim is quoted at 1,500 million instructions a second on 16 host cores, which is 94 for each, and the goal was twice that. It was not run here.
+`model` alone does 5,700 to 18,000 million for each second of CPU. With the recording counted in, the CoreMarks come to 300 million, and **the compiles to 135, which misses it.**
+Their cost is that of exact counts and of translating the compiler again with them: `--report` with no samples took 132 s. Only `--record`, and a chip whose cores have a model, pay for samples.

@@ -26,7 +26,7 @@ type sampler struct {
 
 const (
 	// A period is a part of the thread's life so far, so that a short one has enough samples and a long one pays little.
-	periodsInLife, shortestPeriod, longestPeriod = 24, 1 << 13, 1 << 27
+	periodsInLife, shortestPeriod, longestPeriod = 24, 1 << 13, 1 << 25
 	// A job of many short threads would pay much. So a period is also a part of the job's life on this kernel, up to a bound.
 	periodsInJob, longestForJob = 32, 1 << 22
 )
