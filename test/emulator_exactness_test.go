@@ -42,14 +42,14 @@ func TestNoProgramOfTheHostsIsSwappedForTheImages(t *testing.T) {
 	chip := upWith(t, rookery(t), "--kernels", "3", "--image", image)
 	const starter = `echo 'int execv(); int main(int n, char **v) { execv(v[1], v + 1); return 9; }' | ` + crossCompiler + ` -w -static -x c - -o start; `
 	for script, want := range map[string][]string{
-		`$Q /usr/bin/` + crossCompiler + ` exit 0`:                                 {"is the host's program", "\n126\n"},
-		`$Q ` + crossCompiler + ` exit 0`:                                          {"is the host's program", "\n126\n"},
-		starter + `$Q start /usr/bin/` + crossCompiler + ` exit 0`:                 {"is the host's program", "\n9\n"},
-		starter + `ln -s /usr/bin/` + crossCompiler + ` cc; $Q start cc exit 0`:    {"is the host's program", "\n9\n"},
-		starter + `cp /usr/bin/` + crossCompiler + ` .; $Q start ` + crossCompiler: {"is an ELF file for", "\n9\n"},
-		starter + `$Q start /usr/bin/cat`:                                          {"/usr/bin/cat is the host's program", "\n9\n"}, // which this image lacks
-		starter + `$Q start /usr/bin/only-in-the-image exit 3`:                     {"3\n"},
-		starter + `$Q start /usr/bin/seq exit 4`:                                   {"4\n"},
+		`$Q /usr/bin/` + crossCompiler + ` exit 0`:                                                   {"is the host's program", "\n126\n"},
+		`$Q ` + crossCompiler + ` exit 0`:                                                            {"is the host's program", "\n126\n"},
+		starter + `$Q start /usr/bin/` + crossCompiler + ` -dumpmachine`:                             {"riscv64-linux-gnu\n0\n"}, // the image's would end with 99
+		starter + `ln -s /usr/bin/` + crossCompiler + ` cc; $Q start cc -dumpmachine`:                {"riscv64-linux-gnu\n0\n"},
+		starter + `cp /usr/bin/` + crossCompiler + ` .; $Q start ` + crossCompiler + ` -dumpmachine`: {"riscv64-linux-gnu\n0\n"},
+		`$Q /usr/bin/cat`: {"/usr/bin/cat is the host's program", "\n126\n"}, // which this image lacks
+		starter + `$Q start /usr/bin/only-in-the-image exit 3`: {"3\n"},
+		starter + `$Q start /usr/bin/seq exit 4`:               {"4\n"},
 	} {
 		got := emulate(t, chip, "rookery-riscv64", script+"; echo $?")
 		if !strings.Contains(got, want[0]) || !strings.HasSuffix(got, want[len(want)-1]) {
@@ -68,18 +68,34 @@ func TestTheImagesArchiversAndSmallToolsStandIn(t *testing.T) {
 }
 
 // The rules are registered in a user namespace of the test's own, so no other program sees them.
-func TestTheEmulatorAsAnInterpreterOfBinfmt(t *testing.T) {
-	t.Parallel()
+func needBinfmt(t *testing.T) {
 	need.Programs(t, "unshare")
 	if said, err := exec.Command("unshare", "-Urm", "mount", "-t", "binfmt_misc", "none", t.TempDir()).CombinedOutput(); err != nil {
 		t.Skipf("needs Linux 6.7, in which a user namespace has its own binfmt_misc: %s", said)
 	}
+}
+
+// The chroot has a shell and a cat of its own for riscv64, in whose place a chip with no image must not run its own cat.
+func TestTheEmulatorInAChroot(t *testing.T) {
+	t.Parallel()
+	needBinfmt(t)
+	got := emulate(t, nil, "rookery-riscv64", `mkdir -p rules root/{bin,tmp,proc,dev}; for name in sh cat; do cp $P/static root/bin/$name; done
+		echo 'int execv(); int main(int n, char **v) { return execv(v[1], v + 1); }' | `+crossCompiler+` -w -static -x c - -o root/start
+		ldd $P/rookery 2>/dev/null | grep -o '/[^ ]*' | xargs -r cp --parents -t root
+		unshare -Urm bash -c 'mount -t binfmt_misc none rules; rookery binfmt >rules/register
+			try() { env -i $(type -P chroot) root /start /bin/cat argv0 write made x exit 7; echo $?; }
+			try; mount --rbind /proc root/proc; mount --rbind /dev root/dev; try'; cat root/made`)
+	expect(t, "what it printed", got, "rookery: there is no /proc/self/exe: mount /proc and /dev in the chroot\n125\n/bin/cat\n7\nx\n")
+}
+
+func TestTheEmulatorAsAnInterpreterOfBinfmt(t *testing.T) {
+	t.Parallel()
+	needBinfmt(t)
 	for flags, argv0 := range map[string]string{"": "DIR/static", "OF": "DIR/static", "P": "other", "OPF": "other"} {
 		got := emulate(t, nil, "rookery-riscv64", `export ROOKERY_HOME=$PWD/store; cp $P/static .; mkdir rules
-			magic='\x7fELF\x02\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x02\x00\xf3\x00'
-			mask='\xff\xff\xff\xff\xff\xff\xff\x00\xff\xff\xff\xff\xff\xff\xff\xff\xfe\xff\xff\xff'
+			rule=$(rookery binfmt)
 			unshare -Urm bash -ec 'mount -t binfmt_misc none rules; printf %s "$0" >rules/register; exec -a other ./static argv0 read 3 exit 7' \
-				":riscv64:M::$magic:$mask:$P/$Q:`+flags+`" 3<&-; echo $?`)
+				"${rule%:*:*}:$P/$Q:`+flags+`" 3<&-; echo $?`)
 		expect(t, "with the flags "+flags+", what it printed", got, argv0+"\nEBADF\n7\n")
 	}
 }

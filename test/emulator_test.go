@@ -135,18 +135,18 @@ func TestTheEmulatorsToolsAndEnds(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)
 	for script, want := range map[string]string{
-		`$Q -L $SYSROOT $P/dynamic system 'uname -m >f; ls; $P/dynamic cat f'`:                              "f\nriscv64\n0\n",
-		`cp /bin/sh a; $Q $P/static system './a -c "uname -m"'`:                                             "riscv64\n0\n",
-		`cp /bin/uname .; $Q $P/static system 'mkdir d; cp uname d; d/uname -m'`:                            "riscv64\n0\n",
-		`sed s/PS1/PSX/ /bin/sh >sh; chmod +x sh; $Q $P/static system './sh -c :' 2>&1 | sed 's/ for .*//'`: "Exec format error\n32256\nrookery: DIR/sh is an ELF file\n",
-		`$Q -s 32M $P/static stack; ulimit -s 4096; $Q $P/static stack`:                                     "33554432\n4194304\n",
-		`mkfifo up; env --block-signal=34 $Q $P/static sigwait >up & { read; kill -34 $!; cat; } <up`:       "34\n",
-		`cp /bin/true .; $Q ./true; echo $?`:                                                                "build it for riscv64\n126\n",
-		`$Q $P/dynamic; echo $?`:                                                                            "with -L or QEMU_LD_PREFIX, or link it with -static\n127\n",
-		`$Q -plugin x.so $P/static; echo $?`:                                                                "see `rookery riscv64 -h`\n125\n",
-		`$Q $P/static cat $ROOKERY_STATE/chip.json`:                                                         "ENOENT\n",
-		`$Q -strace -D log $P/static exit 7; grep -o 'exit_group(7)' log`:                                   "exit_group(7)\n",
-		`echo secret >f; $Q $P/static cat f; rookery exec cat $PWD/f; :`:                                    "No such file or directory\n",
+		`$Q -L $SYSROOT $P/dynamic system 'uname -m >f; ls; $P/dynamic cat f'`:                                              "f\nriscv64\n0\n",
+		`cp /bin/sh a; $Q $P/static system './a -c "uname -m"'`:                                                             "riscv64\n0\n",
+		`cp /bin/uname .; $Q $P/static system 'mkdir d; cp uname d; d/uname -m'`:                                            "riscv64\n0\n",
+		`sed s/PS1/PSX/ /bin/sh >sh; chmod +x sh; $Q $P/static system './sh -c "uname -m"' | sed "s/$(uname -m)/the host/"`: "the host\n0\n", // it is the host's, and runs there
+		`$Q -s 32M $P/static stack; ulimit -s 4096; $Q $P/static stack`:                                                     "33554432\n4194304\n",
+		`mkfifo up; env --block-signal=34 $Q $P/static sigwait >up & { read; kill -34 $!; cat; } <up`:                       "34\n",
+		`cp /bin/true .; $Q ./true; echo $?`:                                                                                "build it for riscv64\n126\n",
+		`$Q $P/dynamic; echo $?`:                                                                                            "with -L or QEMU_LD_PREFIX, or link it with -static\n127\n",
+		`$Q -plugin x.so $P/static; echo $?`:                                                                                "see `rookery riscv64 -h`\n125\n",
+		`$Q $P/static cat $ROOKERY_STATE/chip.json`:                                                                         "ENOENT\n",
+		`$Q -strace -D log $P/static exit 7; grep -o 'exit_group(7)' log`:                                                   "exit_group(7)\n",
+		`echo secret >f; $Q $P/static cat f; rookery exec cat $PWD/f; :`:                                                    "No such file or directory\n",
 	} {
 		if got := emulate(t, chip, "rookery-riscv64", script); !strings.HasSuffix(got, want) {
 			t.Errorf("%s\nprinted %q, and not %q", script, got, want)

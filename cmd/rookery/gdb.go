@@ -43,8 +43,36 @@ func gdbCommand() *cobra.Command {
 	return cmd
 }
 
+// gdbFlags say where a job waits for gdb: at a socket if that is set, or on a port unless that is negative.
+type gdbFlags struct {
+	port   int
+	socket string
+	late   bool // see client.Job.LateDebugger
+}
+
+func (f gdbFlags) listen(job *client.Job) (err error) {
+	switch {
+	case f.socket != "":
+		job.Debugger, err = gdb.ListenAt(f.socket, refusedGDB("-g"))
+	case f.port >= 0:
+		job.Debugger, err = listenForGDB("gdb", f.port)
+	default:
+		return nil
+	}
+	if job.LateDebugger = f.late; err == nil && !f.late {
+		inviteGDB(job.Debugger)
+	} else if err == nil && f.socket == "" && f.port == 0 {
+		say("gdb can attach at %s", job.Debugger.Addr())
+	}
+	return err
+}
+
+func refusedGDB(flag string) func() {
+	return sync.OnceFunc(func() { say("%s: refused a connection that is not yours, or not gdb's, and still waiting", flag) })
+}
+
 func listenForGDB(flag string, port int) (net.Listener, error) {
-	listener, err := gdb.Listen(port, sync.OnceFunc(func() { say("--%s: refused a connection that is not yours, or not gdb's, and still waiting", flag) }))
+	listener, err := gdb.Listen(port, refusedGDB("--"+flag))
 	if err != nil {
 		return nil, fmt.Errorf("--%s: %w; give another port, or 0 for any", flag, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -136,11 +137,13 @@ func lookout(c *chip.Chip, via *int) *chip.Lookout {
 type jobFlags struct {
 	job     client.Job
 	stats   string
-	gdb     int
+	gdb     gdbFlags
 	insight insightFlags
 	network networkFlags
 	chaos   chaosFlags
 	state   *stateFlag // of exec
+	// cpuTime is the job's, once it has run.
+	cpuTime time.Duration
 }
 
 func addJobFlags(cmd *cobra.Command) *jobFlags {
@@ -165,7 +168,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.UintVar(&f.job.PIDs, "pids", 0, "let the job have at most `N` processes and threads at once")
 	// Off, because the job then waits for a debugger. Turn it on to step through a guest. Its cost while on was not measured;
 	// journal/looking-in.md has that while off.
-	flags.IntVar(&f.gdb, "gdb", -1, "wait for your own gdb on this loopback `PORT`, or on any that is free for 0")
+	flags.IntVar(&f.gdb.port, "gdb", -1, "wait for your own gdb on this loopback `PORT`, or on any that is free for 0")
 	flags.Lookup("gdb").DefValue = "0" // so that the help shows no default
 	f.insight.add(cmd)
 	f.network.add(cmd)
@@ -259,13 +262,8 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	if err := f.chaos.apply(&job); err != nil {
 		return err
 	}
-	if f.gdb >= 0 {
-		listener, err := listenForGDB("gdb", f.gdb)
-		if err != nil {
-			return err
-		}
-		job.Debugger = listener
-		inviteGDB(listener)
+	if err := f.gdb.listen(&job); err != nil {
+		return err
 	}
 	if job.Network, err = f.network.open(); err != nil {
 		return err
@@ -275,6 +273,7 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	restore := lendStreams(&job, !f.insight.showsCalls() && job.Chaos == nil) // a seed gives the same run at a terminal as in a harness
 	result, err := client.Run(ctx, c, job)
 	restore()
+	f.cpuTime = result.CPUTime
 	for _, note := range result.Notes {
 		say("%s", note)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -23,8 +24,10 @@ type qemuFlags struct {
 	argv0            *string
 	sysroot, logFile string
 	release          string
+	reports          string
+	spendsTime       bool
 	stack            uint64
-	gdb              int
+	gdb              gdbFlags
 	cpu              riscv.Extensions
 	strace           bool
 	chaos            chaosFlags
@@ -47,7 +50,7 @@ func qemuFlagTable() []qemuFlag {
 		{"0", "NAME", "QEMU_ARGV0", "the program's argv[0]", func(q *qemuFlags, v string) error { q.argv0 = &v; return nil }},
 		{"r", "RELEASE", "QEMU_UNAME", "the kernel's, as uname gives it", func(q *qemuFlags, v string) error { q.release = v; return nil }},
 		{"s", "SIZE", "QEMU_STACK_SIZE", "the limit on its stack", (*qemuFlags).setStack},
-		{"g", "PORT", "QEMU_GDB", "wait for your own gdb on this loopback port", (*qemuFlags).setPort},
+		{"g", "PORT", "QEMU_GDB", "wait for your own gdb on this loopback port, or at the path of a socket; with ,suspend=n run meanwhile", (*qemuFlags).setDebugger},
 		{"strace", "", "QEMU_STRACE", "show its system calls", func(q *qemuFlags, _ string) error { q.strace = true; return nil }},
 		{"d", "strace", "QEMU_LOG", "the same", (*qemuFlags).setLog},
 		{"D", "FILE", "QEMU_LOG_FILENAME", "write them there, and not to stderr", func(q *qemuFlags, v string) error {
@@ -56,6 +59,9 @@ func qemuFlagTable() []qemuFlag {
 		}},
 		{"chaos", "SEED", chaos.SeedVariable, strings.ReplaceAll(seedHelp, "`", ""), func(q *qemuFlags, v string) error { return q.chaos.setSeed(v) }},
 		{"memory-model", "MODEL", chaos.ModelVariable, strings.ReplaceAll(modelHelp, "`", ""), func(q *qemuFlags, v string) error { return q.chaos.setModel(v) }},
+		// These two are off because a report makes a test two to five times as slow, and to spend its time again up to twice. Turn them on to measure. See journal/harnesses.md.
+		{"report", "DIR", "ROOKERY_REPORT", "write a report of the program into that folder, for `rookery compare`", func(q *qemuFlags, v string) error { q.reports = v; return nil }},
+		{"cpu-time", "", "ROOKERY_CPU_TIME", "use as much CPU time as the program did, for a harness that measures this command's", (*qemuFlags).setSpending},
 		{"version", "", "QEMU_VERSION", "print the version", func(q *qemuFlags, _ string) error { q.answer = "rookery-riscv64 version " + version(); return nil }},
 
 		{"B", "ADDRESS", "QEMU_GUEST_BASE", "", tunesQemu},
@@ -69,7 +75,7 @@ func qemuFlagTable() []qemuFlag {
 
 		{"seed", "N", "QEMU_RAND_SEED", "", lacking("-chaos chooses a job's random numbers, and the order of its threads")},
 		{"trace", "EVENTS", "QEMU_TRACE", "", lacking("use `rookery run --trace`")},
-		{"plugin", "FILE", "QEMU_PLUGIN", "", lacking("`rookery run --profile` counts instructions")},
+		{"plugin", "FILE", "QEMU_PLUGIN", "", lacking("-report counts instructions")},
 		{"perfmap", "", "QEMU_PERFMAP", "", lacking("use `rookery run --profile`")},
 		{"jitdump", "", "QEMU_JITDUMP", "", lacking("use `rookery run --profile`")},
 	}
@@ -87,7 +93,7 @@ func emulatorHelp() string {
 	text.WriteString(`usage: rookery riscv64 [flags] PROGRAM [ARG...]
 
 Run a program as qemu-riscv64 does: with your own paths, working folder, environment and umask.
-A link to rookery that is named rookery-riscv64 does the same. A shell or a tool that the program starts comes from the image.
+A link to rookery that is named rookery-riscv64 does the same. A shell or a standard utility that the program starts comes from the image, and any other program of the host's runs on the host.
 It runs on the chip in $ROOKERY_STATE. Without that, each command starts a small chip, which takes longer.
 
 `)
@@ -107,7 +113,7 @@ func parseQemuFlags(args, env []string) (*qemuFlags, error) {
 	isOwn := func(pair string) bool {
 		return isPairOf(chaos.SeedVariable)(pair) || isPairOf(chaos.ModelVariable)(pair)
 	}
-	q := &qemuFlags{env: slices.DeleteFunc(slices.Clone(env), isOwn), gdb: -1}
+	q := &qemuFlags{env: slices.DeleteFunc(slices.Clone(env), isOwn), gdb: gdbFlags{port: -1}}
 	env = slices.DeleteFunc(slices.Clone(env), func(pair string) bool { return isOwn(pair) && strings.Index(pair, "=") == len(pair)-1 })
 	flags := flag.NewFlagSet(emulatorName, flag.ContinueOnError)
 	flags.SetOutput(io.Discard)
@@ -190,12 +196,28 @@ func (q *qemuFlags) setStack(text string) error {
 	return nil
 }
 
-func (q *qemuFlags) setPort(text string) error {
-	port, err := strconv.ParseUint(text, 10, 16)
-	if err != nil {
-		return errors.New("it must be the number of a port, or 0 for any")
+func (q *qemuFlags) setSpending(text string) (err error) {
+	if q.spendsTime, err = strconv.ParseBool(cmp.Or(text, "0")); err != nil {
+		return errors.New("it must be 1 or 0")
 	}
-	q.gdb = int(port)
+	return nil
+}
+
+// setDebugger takes a port, or else the path of a socket, as qemu does.
+func (q *qemuFlags) setDebugger(text string) error {
+	where, option, _ := strings.Cut(text, ",")
+	late, known := map[string]bool{"": false, "suspend=y": false, "suspend=on": false, "suspend=n": true, "suspend=off": true}[option]
+	port, err := strconv.ParseUint(where, 10, 16)
+	switch {
+	case !known:
+		return errors.New("its only option is suspend=y or suspend=n")
+	case err != nil && strings.Trim(where, "-0123456789") == "":
+		return errors.New("it must be the number of a port, 0 for any, or the path of a socket")
+	case err != nil:
+		q.gdb = gdbFlags{port: -1, socket: where, late: late}
+	default:
+		q.gdb = gdbFlags{port: int(port), late: late}
+	}
 	return nil
 }
 

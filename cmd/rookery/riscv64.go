@@ -17,6 +17,7 @@ import (
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/limits"
+	"rookery/internal/control/chip/process"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/hostfile"
@@ -60,9 +61,15 @@ func emulate(args []string) error {
 		_, err := fmt.Println(q.answer)
 		return err
 	}
+	if err := furnish(); err != nil {
+		return err
+	}
 	f := jobFlags{gdb: q.gdb, chaos: q.chaos}
 	f.job.Sweep, f.job.Env = true, q.env
 	if f.job.Emulated, err = q.emulated(); err != nil {
+		return err
+	}
+	if f.insight.report, err = q.reportFile(); err != nil {
 		return err
 	}
 	if err := errors.Join(catchForProgram(), liftLimits()); err != nil {
@@ -78,10 +85,26 @@ func emulate(args []string) error {
 	} else {
 		err = f.runOn(context.Background(), c, q.argv)
 	}
+	if q.spendsTime {
+		spendCPUTime(f.cpuTime)
+	}
 	if sig, died := errors.AsType[fatalSignal](err); died {
 		return sig.raise()
 	}
 	return err
+}
+
+// furnish is for a chroot, or a harness that empties the environment. The program's own variables have been set aside by now.
+func furnish() error {
+	for _, needed := range []string{process.Self, os.DevNull} {
+		if !hostfile.Exists(needed) {
+			return fmt.Errorf("there is no %s: mount /proc and /dev in the chroot", needed)
+		}
+	}
+	if _, err := os.UserCacheDir(); err == nil || os.Getenv(store.HomeVariable) != "" {
+		return nil
+	}
+	return os.Setenv(store.HomeVariable, filepath.Join(os.TempDir(), fmt.Sprint("rookery.store.", os.Geteuid())))
 }
 
 // beginOnOneCore spares a short test the threads and the caches that Go makes for each core that it uses. See journal/drop-in.md.

@@ -23,7 +23,9 @@ type debugger struct {
 	exited  chan message.Exited
 	ended   chan struct{} // closed with that, since the stub may ask more after it has taken it
 	over    chan struct{} // closed when gdb has been told all
-	awaited atomic.Bool   // gdb has yet to connect
+	// late has the process run until gdb connects.
+	late    bool
+	awaited atomic.Bool // gdb has yet to connect
 }
 
 // mostHalts is more than can wait for the stub, which takes them in between its requests.
@@ -50,18 +52,30 @@ func (d *debugger) serve(ctx context.Context, listener net.Listener, send func(c
 		}
 		return debug.Answer{Failed: true}
 	}
+	var first debug.Halted
+	if d.late {
+		select {
+		case first = <-d.halted:
+			target.Ask(debug.Request{Op: debug.Detach, PID: first.PID})
+			d.awaited.Store(false)
+		case <-d.ended:
+		case <-ctx.Done():
+		}
+	}
 	conn, err := listener.Accept()
 	if listener.Close(); err != nil {
 		return
 	}
 	defer conn.Close()
-	d.awaited.Store(false)
-	gdb.Serve(conn, target)
+	if d.awaited.Store(false); !d.late || !target.Ask(debug.Request{Op: debug.Attach, PID: first.PID}).Failed {
+		gdb.Serve(conn, target)
+	}
 }
 
 // startDebugger is for a job that has started. One that is refused may be asked for again, with the same listener.
 func (s *session) startDebugger(ctx context.Context) {
 	d := s.debugger
+	d.late = s.job.LateDebugger
 	go d.serve(ctx, s.job.Debugger, s.link.send, gdb.Target{
 		Exited: d.exited, ReadFile: s.readForDebugger,
 		Kill: func() { s.link.send(ctx, message.Signal{Number: int(abi.SIGKILL)}) },

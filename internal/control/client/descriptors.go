@@ -40,10 +40,12 @@ func sharedDescriptors(all []message.Descriptor) map[int]*descriptor {
 
 // callDescriptor answers on a goroutine of its own, since a disk may be slow.
 func (s *session) callDescriptor(ctx context.Context, m message.DescriptorCall) {
-	asker, d := s.link.Load(), s.descriptors[m.Descriptor]
+	asker, d, programs := s.link.Load(), s.descriptors[m.Descriptor], s.hostPrograms
 	go func() {
 		result := message.DescriptorResult{Serial: m.Serial, Errno: abi.EBADF}
-		if d != nil {
+		if m.Program != 0 {
+			result.Errno = errnoOf(programs.call(m, &result))
+		} else if d != nil {
 			if m.Kind == message.PollCall {
 				d.awaitEvents(ctx, uint32(m.Size))
 			}

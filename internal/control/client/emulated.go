@@ -1,11 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"debug/elf"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,12 +18,15 @@ import (
 	"golang.org/x/term"
 
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/hostfile"
 )
 
 // prepareEmulated is the rest of prepare for a job that has this process's root, working directory and user.
 func (s *session) prepareEmulated(ctx context.Context) (err error) {
 	s.start.Emulated, s.start.Env, s.start.Jostle = new(*s.job.Emulated), s.job.Env, true
 	s.descriptors = sharedDescriptors(s.job.Emulated.Descriptors)
+	s.start.Emulated.HostMachine = uint16(map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64}[runtime.GOARCH])
+	s.start.Emulated.Native = isForRISCV("/bin/sh")
 	if s.start.Emulated.CPU == 0 {
 		s.start.Emulated.CPU = s.chip.EmulatorsCPU()
 	}
@@ -39,6 +46,12 @@ func (s *session) prepareEmulated(ctx context.Context) (err error) {
 	s.start.Mounts = []message.Mount{{Guest: "/", Dir: "/"}}
 	s.openFolders()
 	return s.shareFolders(ctx)
+}
+
+func isForRISCV(program string) bool {
+	const machineAt = 18
+	head := hostfile.ReadUpTo(program, machineAt+2)
+	return len(head) >= machineAt+2 && bytes.HasPrefix(head, []byte(elf.ELFMAG)) && elf.Machine(binary.LittleEndian.Uint16(head[machineAt:])) == elf.EM_RISCV
 }
 
 // onJobsTerminal turns the descriptors of the host's terminal into copies of the job's stdin, since all its keys go there.

@@ -112,6 +112,8 @@ type Job struct {
 	Crashed func(debug.Crash)
 	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
 	Debugger net.Listener
+	// LateDebugger has it run instead, until gdb connects.
+	LateDebugger bool
 	// Prepared, if set, is called when the job's folders are being served, which may take long, and may
 	// still set the streams and the signals; and the terminal, if the job can have one.
 	Prepared func(job *Job, terminal bool)
@@ -156,6 +158,8 @@ type Result struct {
 	Counters chip.Counters
 	// Wall runs from asking for the job until its changes are on the host's disk.
 	Wall time.Duration
+	// CPUTime is that of its first process, with the children that that has waited for.
+	CPUTime time.Duration
 	// ReadProgram returns a reader of a program of the job's by the name that it was started by, or nil.
 	ReadProgram func(name string) debug.Reader
 }

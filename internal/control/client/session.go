@@ -54,7 +54,8 @@ type session struct {
 	// paired says that the outputs are an outputPair.
 	paired bool
 
-	descriptors map[int]*descriptor // by number
+	descriptors  map[int]*descriptor // by number
+	hostPrograms *hostPrograms       // nil unless the job is emulated
 
 	dialling  *dialling // or nil
 	link      currentLink
@@ -250,6 +251,10 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.dropLayer()
+	if s.job.Emulated != nil {
+		s.hostPrograms = newHostPrograms(s.job.Emulated)
+		defer s.hostPrograms.close()
+	}
 	defer s.showWait(false, "")
 	s.startStreams(ctx, greeting)
 	if s.inputFile != nil {
@@ -525,7 +530,7 @@ func (s *session) showWait(waits bool, what string) {
 
 // finish takes the job's last word.
 func (s *session) finish(ctx context.Context, m message.Done) error {
-	s.done = true
+	s.done, s.result.CPUTime = true, time.Duration(m.CPUTime)
 	m.Problems = append(m.Problems, s.missedMounts(m.Borrowed)...)
 	s.result.Counters.Counters, s.lastWords = m.Counters, slices.Concat(m.Notes, m.Problems)
 	if len(m.Problems) > 0 {

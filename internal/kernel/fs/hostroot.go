@@ -22,6 +22,8 @@ import (
 // A hostRoot is the part of a table that says so.
 type hostRoot struct {
 	sysroot string
+	// native says that the host's own tools are for riscv64, as in a chroot, so that none needs a stand-in.
+	native bool
 	// ofImage says that the process runs a program of the image.
 	ofImage bool
 	// toRun says that the path is that of a program.
@@ -29,9 +31,9 @@ type hostRoot struct {
 }
 
 // MountHostRoot gives a job a live folder for its root. sysroot is an absolute path in that, or empty.
-func MountHostRoot(n *node.Node, ctx Context, folder Volume, sysroot string) Context {
+func MountHostRoot(n *node.Node, ctx Context, folder Volume, sysroot string, native bool) Context {
 	root := folder.root()
-	table := &Mounts{Root: root, host: &hostRoot{sysroot: sysroot}}
+	table := &Mounts{Root: root, host: &hostRoot{sysroot: sysroot, native: native}}
 	for _, name := range []string{"dev", "proc", "sys"} {
 		if mount, exists := part.Of(n).mounted(n, &ctx, Ref{}, name); exists {
 			table.List = append(table.List, Mount{Dir: root, Name: name, Top: mount.Ref})
@@ -57,7 +59,7 @@ func (c Context) ToRun(n *node.Node, program string) Context {
 	if !c.HasHostRoot() {
 		return c
 	}
-	return c.with(&hostRoot{ofImage: IsStandardTool(program) && c.ImageTool(n, program) != "", toRun: true})
+	return c.with(&hostRoot{ofImage: !c.Mounts.host.native && IsStandardTool(program) && c.ImageTool(n, program) != "", toRun: true})
 }
 
 // Running returns the view of a process that runs a program.
@@ -65,7 +67,7 @@ func (c Context) Running(program Node) Context {
 	if !c.HasHostRoot() {
 		return c
 	}
-	return c.with(&hostRoot{sysroot: c.Mounts.host.sysroot, ofImage: program.Type != 0 && program.Volume.Kind == Image})
+	return c.with(&hostRoot{sysroot: c.Mounts.host.sysroot, native: c.Mounts.host.native, ofImage: program.Type != 0 && program.Volume.Kind == Image})
 }
 
 // IsHostTool reports whether a path is where the host installs its programs.

@@ -178,7 +178,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Problems: c.problems, Borrowed: j.borrowed,
+		Problems: c.problems, Borrowed: j.borrowed, CPUTime: j.cpuTime(n),
 	})
 	if !j.start.Lasting {
 		j.discard(n, 0)
@@ -278,4 +278,12 @@ func (c *client) receive(n *node.Node, m any) {
 			j.discard(n, 0)
 		}
 	}
+}
+
+// cpuTime is 0 for a job that has had no process here, such as one from a backup.
+func (j *job) cpuTime(n *node.Node) int64 {
+	if j.root == nil {
+		return 0
+	}
+	return j.root.Cost.Times(n).Total()
 }

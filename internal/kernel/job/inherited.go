@@ -22,6 +22,9 @@ type inheritance struct {
 	calls    []*hostCall
 	lastCall uint64
 	pipes    []*inheritedPipe
+	// programs are the host's that run for the job now.
+	programs    []*RunOnHost
+	programsRun uint64
 }
 
 // give leaves closed what cannot be opened: most are descriptors that a harness has only forgotten. Its only error is ErrWait.
@@ -114,7 +117,7 @@ func (h *hostCall) Serve(t *node.Task) (any, error) {
 
 func (h *hostCall) step(t *node.Task) error {
 	j, in := h.job, &h.job.inherited
-	if !h.sent && !h.withdrawn && h.request.Kind.FollowsOutput() {
+	if !h.sent && !h.withdrawn && h.request.Kind.FollowsOutput() && (h.request.Program == 0 || h.request.Kind == message.StartCall) {
 		if err := h.output.step(t, j); err != nil {
 			return err
 		}
@@ -139,7 +142,7 @@ func (h *hostCall) step(t *node.Task) error {
 		_ = h.changed.Wait(t)
 		return j.changed.Wait(t)
 	}
-	if h.result.Errno == 0 && (h.result.Changed || h.request.Kind == message.WriteCall || h.request.Kind == message.LockCall) {
+	if h.result.Errno == 0 && (h.result.Changed || h.request.Kind == message.WriteCall && h.request.Program == 0 || h.request.Kind == message.LockCall) {
 		return j.checkFolders(t, &h.check)
 	}
 	return nil

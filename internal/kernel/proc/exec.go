@@ -68,6 +68,7 @@ func (e *Exec) step(t *Thread) (err error) {
 	p := t.Process
 	if e.loaded == nil {
 		e.loader.pid, e.loader.by, e.loader.noNewPrivileges = p.PID, t.Credentials, t.NoNewPrivileges || t.Trace != nil && !t.Trace.privileged
+		e.loader.supervised = t.Trace != nil || t.Filters != nil
 		e.loader.guardian, e.loader.vectorsOff, e.loader.cpu = t, t.VectorControl.afterExec().Off, t.CPU
 		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
 			return err
@@ -119,6 +120,9 @@ func (e *Exec) step(t *Thread) (err error) {
 	e.committed = true
 	return e.finish(t)
 }
+
+// OnHost reports, once Step has returned nil, that the program is the host's. The thread must then never run again.
+func (e *Exec) OnHost() bool { return e.loaded.onHost }
 
 func (e *Exec) finish(t *Thread) error {
 	if err := e.unmapped.Wait(t.Task); err != nil || e.traced == nil {
@@ -209,6 +213,9 @@ func (e *Exec) commit(t *Thread) {
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
 	t.Vectors, t.Gauge.Surcharge, t.Gauge.Work = nil, 0, 0
 	t.VectorControl, t.Rseq = t.VectorControl.afterExec(), Rseq{}
+	if e.loaded.onHost {
+		t.Mask = ^unblockable
+	}
 	t.Profiler.exec(e.loaded.exe)
 	t.Stride.exec(e.loaded.exe, t.Ticks)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
@@ -242,6 +249,8 @@ type Program struct {
 	// Jostled is too. Chaos, unless it is nil, gives the job a director instead.
 	Jostled bool
 	Chaos   *chaos.Options
+	// HostMachine, unless it is 0, is as in HostAccess.
+	HostMachine uint16
 	// Files becomes the process's, if it starts.
 	Files *caps.Table
 	// Terminal is its controlling terminal, if it has one.
@@ -286,7 +295,9 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	}
 	e, k := s.exec, Of(t.Node)
 	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, ToldOfCrashes: program.ToldOfCrashes, Limits: firstLimits()}
-	a.inherit(&program)
+	if a.inherit(&program); program.HostMachine != 0 {
+		a.Host = &HostAccess{program.HostMachine, program.Credentials.Real()}
+	}
 	cwd, err := s.cwd.Directory(t, a.FS.Cwd)
 	if err == node.ErrWait { // a job may start in a directory that is gone, and will find nothing there
 		return nil, err

@@ -331,7 +331,7 @@ func (b *bury) Deliver(n *node.Node, _ node.ID) {
 	k.tellWatchers(pid, false)
 	if root := k.roots[pid]; root != nil {
 		delete(k.roots, pid)
-		root.end(b.Report.Status)
+		root.end(b.Report)
 	}
 	k.node.Post(k.node.ID, b.Report)
 }

@@ -2,13 +2,15 @@ package proc
 
 import (
 	"bytes"
+	"cmp"
 	"path"
 	"slices"
 
-	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 // A toolSearch looks for the host's tool of which a program is a copy.
@@ -18,7 +20,7 @@ type toolSearch struct {
 }
 
 // standIn returns the path of the image's program that runs in the place of one which was built for the host, or "".
-// Its errors are ErrWait, and a *LoadError if it is installed on the host and nothing may stand in.
+// Its only error is ErrWait.
 //
 // A tool is known by its path. A copy that a guest starts is known by its bytes. To compare it with every tool would
 // fetch them all, so it must be a shell, or have the tool's name for its own or for its first argument.
@@ -26,10 +28,7 @@ func (l *loader) standIn(t *node.Task, a *Attributes, files *caps.Table) (string
 	namesakes := []string{a.FS.ImageTool(t.Node, l.path), a.FS.ImageTool(t.Node, l.program.Source.Path)}
 	if i := slices.IndexFunc(namesakes, fs.IsStandardTool); i >= 0 {
 		return namesakes[i], nil
-	} else if a.FS.IsHostTool(l.path) || a.FS.IsHostTool(l.program.Source.Path) {
-		return "", &LoadError{Errno: abi.ENOEXEC, Withheld: true, Reason: l.path + " is the host's program, which cannot run on the chip. " +
-			"The image's stand in only for the shells and standard utilities that it has: to use its other programs, see `rookery run --image`"}
-	} else if l.guardian == nil {
+	} else if l.guardian == nil || cmp.Or(namesakes...) != "" {
 		return "", nil
 	}
 	tool := ""
@@ -77,4 +76,28 @@ func (s *toolSearch) compare(t *node.Task, program, tool *executable) (bool, err
 		program.pieces, tool.pieces = program.pieces[:1], nil
 	}
 	return true, nil
+}
+
+// HostAccess says which programs the client of a job under `rookery riscv64` can run, and as whom.
+type HostAccess struct {
+	Machine uint16
+	Owner   cred.Owner
+}
+
+// onHost is for a program of another architecture, in a job that has the host's root. It returns one with no memory, whose process
+// is to stand for the program on the host, or else a *LoadError. That would escape whatever a guest has confined itself to.
+func (l *loader) onHost(n *node.Node, a *Attributes, machine uint16) (*loaded, error) {
+	failure := l.program.foreign(machine)
+	failure.Withheld = true
+	switch h, installed := a.Host, a.FS.IsHostTool(l.path) || a.FS.IsHostTool(l.program.Source.Path); {
+	case l.guardian == nil && installed:
+		failure.Reason = l.path + " is the host's program, which cannot run on the chip: start it without the emulator"
+	case l.guardian == nil || h == nil || h.Machine != machine:
+	case l.supervised || l.by.Real() != h.Owner || l.by.Acting() != h.Owner || l.by.Get().Namespaces != nil || a.FS.RootMount != nil || a.FS.CwdMount != nil:
+		failure.Reason = l.path + " is the host's program, which is not run for a process that has a tracer, a filter, a namespace, a mount or another user"
+	default:
+		p := l.program
+		return &loaded{space: vm.NewSpace(n), exe: p.Source.Path, exeFile: p.File, exeAt: p.At, credentials: l.by, onHost: true}, nil
+	}
+	return nil, failure
 }

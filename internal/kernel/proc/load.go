@@ -36,6 +36,7 @@ type loader struct {
 	pid             PID              // whom /proc/self means
 	by              *cred.Credentials
 	noNewPrivileges bool
+	supervised      bool        // by a tracer or a filter
 	guardian        fs.Guardian // nil for a job's first program
 	// The file to open next, and how.
 	dirfd int
@@ -67,6 +68,7 @@ type loaded struct {
 	secure, unreadable bool
 	// These follow from the limits on memory (stack.go).
 	stackGrows, tooLarge bool
+	onHost               bool
 }
 
 // step returns the program, ErrWait, or a *LoadError.
@@ -147,9 +149,7 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 				l.close(t.Node, &l.program)
 				l.path, elf = tool, false
 			} else if a.FS.HasHostRoot() {
-				failure := l.program.foreign(le.Uint16(head[18:]))
-				failure.Withheld = true
-				return nil, failure
+				return l.onHost(t.Node, a, le.Uint16(head[18:]))
 			}
 		}
 	}

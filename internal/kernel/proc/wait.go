@@ -353,7 +353,9 @@ func (w *Wait) anyChild(p *Process) bool {
 type Root struct {
 	PID PID
 	// Job is what the process and all its descendants have as theirs.
-	Job      node.Name
+	Job node.Name
+	// Cost is what it and the children that it has waited for have used, once it has ended.
+	Cost     Cost
 	ended    bool
 	status   abi.WaitStatus
 	waits    node.Queue
@@ -362,8 +364,8 @@ type Root struct {
 	director *director // if it has a seed
 }
 
-func (r *Root) end(status abi.WaitStatus) {
-	r.ended, r.status = true, status
+func (r *Root) end(news report) {
+	r.ended, r.status, r.Cost = true, news.Status, news.Cost
 	r.waits.WakeAll()
 }
 

@@ -22,6 +22,7 @@ type execState struct {
 	// lists counts the lists that have been read, and size their bytes.
 	lists, size int
 	exec        *proc.Exec
+	onHost      *hostExec
 }
 
 var execOf = stateOf[execState]()
@@ -42,6 +43,9 @@ func execute(c *Call, dirfd int, path, argv, env uint64, flags int) (_ uint64, e
 		return 0, err
 	}
 	s := execOf(c)
+	if s.onHost != nil {
+		return 0, s.onHost.step(c)
+	}
 	if !s.named {
 		if s.path, err = c.Mem.String(path, abi.PATH_MAX); err != nil {
 			return 0, err
@@ -60,6 +64,10 @@ func execute(c *Call, dirfd int, path, argv, env uint64, flags int) (_ uint64, e
 	err = s.exec.Step(c.Thread)
 	if failure := s.exec.Failure; failure != nil && failure.Withheld {
 		job.Report(c.Node, c.Thread.Process.Job, failure.Reason)
+	}
+	if err == nil && s.exec.OnHost() {
+		s.onHost = new(hostExec)
+		err = s.onHost.step(c)
 	}
 	return 0, err
 }

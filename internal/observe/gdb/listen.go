@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // Listen opens a loopback port, or any that is free for 0. A debugger can do all that its job can, so the listener accepts
@@ -20,6 +21,19 @@ func Listen(port int, refused func()) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	return guard(listener, refused), nil
+}
+
+// ListenAt is Listen for a new socket in the file system, which closing it removes.
+func ListenAt(path string, refused func()) (net.Listener, error) {
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return nil, err
+	}
+	return guard(listener, refused), nil
+}
+
+func guard(listener net.Listener, refused func()) net.Listener {
 	l := &gate{Listener: listener, refused: refused, admitted: make(chan net.Conn)}
 	var shut context.CancelCauseFunc
 	l.open, shut = context.WithCancelCause(context.Background())
@@ -37,7 +51,7 @@ func Listen(port int, refused func()) (net.Listener, error) {
 			}
 		}
 	}()
-	return l, nil
+	return l
 }
 
 type gate struct {
@@ -105,6 +119,9 @@ func callerOf(conn net.Conn) string {
 		// The columns of the list.
 		from, to, state, uid, inode = 1, 2, 3, 7, 9
 	)
+	if local, is := conn.(*net.UnixConn); is {
+		return peerOf(local)
+	}
 	caller, callee := conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)
 	for range tries {
 		for _, family := range []struct {
@@ -130,4 +147,16 @@ func listed(ip net.IP, port int) (text string) {
 		text += fmt.Sprintf("%08X", binary.NativeEndian.Uint32(ip))
 	}
 	return fmt.Sprintf("%s:%04X", text, port)
+}
+
+// peerOf is callerOf for a socket of the file system.
+func peerOf(conn *net.UnixConn) (uid string) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // if it is closed, there is no uid
+			if peer, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
+				uid = strconv.Itoa(int(peer.Uid))
+			}
+		})
+	}
+	return uid
 }

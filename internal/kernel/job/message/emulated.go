@@ -18,6 +18,10 @@ type Emulated struct {
 	CPU riscv.Extensions
 	// Release, unless it is empty, is what uname gives for the kernel's.
 	Release string
+	// HostMachine is the e_machine of the programs that the client can run for the job, or 0.
+	HostMachine uint16
+	// Native says that the host's shell is itself a program for riscv64.
+	Native bool
 	// Groups are the supplementary ones of the Start's User.
 	Groups []uint32
 	// Limits replace those that a job begins with, by resource.
@@ -69,6 +73,10 @@ type DescriptorCall struct {
 	// Appends is the job's O_APPEND, for a write.
 	Appends bool
 	Lock    FileLock
+	// Program, unless it is 0, numbers a HostProgram, of which Descriptor is a pipe. A read or write of that waits. Once a pipe that the
+	// program reads is closed, a ReadCall gives what it has left there.
+	Program uint64
+	Start   *HostProgram
 }
 
 // CallKind says what a DescriptorCall does.
@@ -84,10 +92,15 @@ const (
 	CloseCall    // of the descriptor and its copies
 	PollCall     // until the Events differ from Size
 	TruncateCall // to Size
+	StartCall    // of a Program
+	SignalCall   // to it, of the signal Size
+	WaitCall     // for its end. The Count is its wait status
 )
 
 // FollowsOutput reports whether another program could take the call for a sign that the job's earlier output has been written.
-func (k CallKind) FollowsOutput() bool { return k == WriteCall || k == LockCall || k == CloseCall }
+func (k CallKind) FollowsOutput() bool {
+	return k == WriteCall || k == LockCall || k == CloseCall || k == StartCall
+}
 
 // A DescriptorResult answers the DescriptorCall with its Serial.
 type DescriptorResult struct {
@@ -103,4 +116,6 @@ type DescriptorResult struct {
 	Obstacle abi.Flock
 	// Events are what poll gives for a Pipe, after the call.
 	Events uint32
+	// Written is how many bytes a Program had put into each of its pipes when it ended.
+	Written map[int]int64
 }

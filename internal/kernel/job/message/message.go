@@ -255,6 +255,8 @@ type Withdrawn struct{}
 // Done is the last word of a job.
 type Done struct {
 	Counters machine.Counters
+	// CPUTime is the nanoseconds that a parent of its first process would have been told of.
+	CPUTime int64
 	// Notes are for the user: things that the kernels did to the job, or could not do for it.
 	Notes []string
 	// Problems name the files of its folders that were in conflict, or could not be changed. If there are any, the status is Failure.

@@ -1,0 +1,76 @@
+package test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"rookery/internal/harness/need"
+)
+
+// native returns testdata/emulated.c, built for the host.
+func native(t *testing.T) string {
+	need.Programs(t, "gcc")
+	program := filepath.Join(t.TempDir(), "native")
+	run(t, exec.Command("gcc", "-O", "-static", "-o", program, "testdata/emulated.c"))
+	return program
+}
+
+// In each script a guest's shell starts $H, a program of the host's.
+func TestAGuestStartsTheHostsProgramsAsUnderQemu(t *testing.T) {
+	t.Parallel()
+	chip, host := up(t, 3), native(t)
+	for name, script := range map[string]string{
+		"its surroundings": `mkdir d; sh 'cd d; umask 027; A=b $H cwd env A write f x mode f ids; $H cwd exit 7'`,
+		"its signal":       `sh 'exec $H raise 10'; sh 'exec $H raise 15'`,
+		"a script":         `printf '#!%s argv0\n' $H >script; chmod +x script; sh ./script | sed "s,$H,H,"`,
+		"files in turn":    `sh 'for i in 1 2 3 4 5; do echo $i >a; $H cat a write b x$i; cat b; $H remove b; ls; done'`,
+		"outputs":          `sh 'echo one; $H print 1 two print 2 three; echo four; { echo a; $H print 1 b print 2 c; echo d; } >f 2>&1; $H print 1 e >>f; cat f'`,
+		"a long pipeline":  `sh 'seq 200000 | $H read 0 | $H read 0 | cksum; seq 200000 >f; $H read 0 <f >g; cmp f g'`,
+		"a reader leaves":  `sh '{ $H cat /dev/zero; echo $? >status; } | head -c 5 | wc -c; cat status'`,
+		"unread input":     `seq 3 >f; sh 'loop() { while read n; do $H print 1 $n; done; }; loop <f; cat f | loop; seq 50000 | { $H exit 0; wc -l; }'`,
+		"the job's stdin":  `seq 3 >f; seq 3 | { sh '$H exit 0'; sh '$H read 0'; }; { sh '$H exit 0'; sh '$H read 0'; cat; } <f`,
+		"higher and closed": `sh '$H print 5 five print 0 no read 4 5>&1 <&- 4<<END
+four
+END'; sh '$H print 3 three; $H print 3 no 3>&-' 3> >(sed s/^/host:/ >f); wait $!; cat f`,
+		"signals to it": `sh 'for signal in TERM KILL; do $H spin >$signal & until [ -s $signal ]; do sleep 0.05; done; kill -$signal $!; wait $! 2>/dev/null; echo $?; done'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			asUnderQemu(t, chip, `export H=`+host+`; sh() { $Q $P/static system "$1"; }; `+script)
+		})
+	}
+}
+
+func TestAHostsProgramRunsOnceAndEndsWithItsJob(t *testing.T) {
+	t.Parallel()
+	chip, host := up(t, 3), native(t)
+	script := `$Q $P/static system 'i=0; until [ -e stop ]; do i=$((i + 1)); echo $i >>wanted; ` + host + ` system "echo $i >>ran" >/dev/null; done' &
+		lines() { cat ran 2>/dev/null | wc -l; }
+		more() { local n=$(($(lines) + 5)); until [ $(lines) -ge $n ]; do sleep 0.02; done; }
+		more; rookery fault kill 0 >/dev/null; more; : >stop; wait; cmp wanted ran`
+	expect(t, "through a kill, what it printed", emulate(t, chip, "rookery-riscv64", script), "0\n")
+
+	// The FIFO ends when its last writer has.
+	script = `mkfifo life; $Q $P/static system '` + host + ` system "exec ` + host + ` spin >life"' & { read; kill -TERM $!; cat; } <life; wait $!; echo $?`
+	if got := emulate(t, chip, "rookery-riscv64", script); !strings.HasSuffix(got, "143\n") {
+		t.Errorf("after SIGTERM it printed %q", got)
+	}
+}
+
+func TestOnlyAnUnconfinedGuestOfTheEmulatorStartsTheHostsPrograms(t *testing.T) {
+	t.Parallel()
+	chip, host := up(t, 3), native(t)
+	for script, want := range map[string]string{
+		`cp $H .; rookery exec --dir . sh -c './native write made x'`: "Exec format error",
+		`cp $H .; mkfifo up; $Q $P/static spin >up & read <up; job=$(rookery jobs --json | grep -om1 '"id": *[0-9]*' | tr -dc 0-9)
+			rookery exec --in $job -- sh -c "$PWD/native write $PWD/made x"; kill $!; wait`: "has only its host's files",
+		`echo 'int unshare(), execv(); int main(int n, char **v) { unshare(0x10000000); return execv(v[1], v + 1); }' | ` + crossCompiler + ` -w -static -x c - -o apart
+			$Q apart $H write made x`: "is not run for a process that has a tracer, a filter, a namespace",
+	} {
+		if got := emulate(t, chip, "rookery-riscv64", "H="+host+"; "+script+"; ls made; :"); !strings.Contains(got, want) || !strings.Contains(got, "No such file") {
+			t.Errorf("%s\nprinted %q, and not %q", script, got, want)
+		}
+	}
+}
