@@ -45,6 +45,7 @@ These were counted before the guests had a barrier at their start, which can onl
   A wait that says nothing is given 20 s, and then the user is told.
 - **Clocks.** Deadlines are compared in ten places, some on other kernels. None was changed: the call is given no deadline, the director interrupts it at the job's time, and it begins again with one that has passed. Timers and timerfds read the job's timeline.
   Sleeps take real time while all sleep, or a wait for the network would time out at once.
+- **Files' times** were first left real, so a right test found its new file six years old, and was told how to repeat that. `stat` now maps a time within the job to the job's clock at that call.
 - **Restarts** for the kernel's own reasons would count the `ecall` twice, so the call begins again without it.
 - **gdb.** A halt interrupts calls, and a futex's sleeper would lose its place, so under a seed it does not. gdb steps one thread by a breakpoint at the next instruction, so that is taken before a turn ends.
 - **No dice are thrown while one thread can run,** and the clock is rounded up at the first `clone`. So a longer path or another variable changes nothing. For the same reason such a job gets no terminal: glibc would buffer its output otherwise.
@@ -64,6 +65,7 @@ That found two hangs, both mended: a tracee that stops within `clone` passed for
 - A store that overtakes another showed in under one round of a hundred, since a fence mostly follows within a few instructions. Now it may end the turn: 6 to 12 of 400.
 - A full fence first put later loads at the present. It need only put them after the thread's own earlier accesses.
 - GCC 12 makes every acquire a full fence, which hid stale loads in the first harness.
+- **A real bug was found on the first day,** by a tester who had not written this: with Debian 12's cross C library, a counter under `pthread_rwlock_wrlock` loses updates. GCC 12 compiles a releasing compare-and-swap with no fence. With GCC 14's library it is right.
 
 **The public litmus tests** (github.com/litmus-tests/litmus-tests-riscv, at 08728ed) are not in this project. To compare with herd's verdicts there:
 

@@ -40,7 +40,7 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 	t.Run("by the variable, on each kernel", func(t *testing.T) {
 		for _, via := range []string{"0", "1", "2"} {
 			cmd := medley("--via", via)
-			cmd.Env = append(cmd.Environ(), "ROOKERY_CHAOS=7")
+			cmd.Env = append(cmd.Environ(), "ROOKERY_CHAOS=0x7")
 			same(t, run(t, cmd))
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/chaos"
@@ -59,15 +60,17 @@ func unlessEmpty(set func(string) error, text string) error {
 func randomSeed() uint64 { return uint64(rand.Uint32()) }
 
 func (f *chaosFlags) setSeed(text string) error {
-	seed, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
 	if strings.TrimSpace(text) == "random" {
-		seed, err = randomSeed(), nil
+		f.seed = new(randomSeed())
+		return nil
 	}
+	digits, err := readCount(new(pflag.Flag), text)
 	if err != nil {
 		return errors.New(`a seed is "random", or a whole number of at most 64 bits that is not negative`)
 	}
+	seed, err := strconv.ParseUint(digits, 10, 64)
 	f.seed = &seed
-	return nil
+	return err
 }
 
 func (f *chaosFlags) setModel(text string) error {

@@ -171,6 +171,7 @@ func (r *RunOnHost) step(t *node.Task) (abi.WaitStatus, error) {
 		for _, relay := range r.relays {
 			r.Descriptors = slices.DeleteFunc(r.Descriptors, func(d SharedDescriptor) bool { return d.Number == relay.number })
 			relay.task = n.Spawn(relay)
+			r.job.inherited.relays++
 		}
 	}
 	for r.signal == nil || r.signal.await(t) != node.ErrWait {
@@ -196,6 +197,9 @@ func (r *RunOnHost) step(t *node.Task) (abi.WaitStatus, error) {
 	}
 	return abi.WaitStatus(r.end.result.Count), err
 }
+
+// runsOnHost reports whether a program of the host's, or something that one has left, may yet write to the job.
+func (in *inheritance) runsOnHost() bool { return len(in.programs) > 0 || in.relays > 0 }
 
 // A relay copies between one of the process's files and one of the program's pipes.
 type relay struct {
@@ -233,6 +237,7 @@ func (r *relay) Serve(t *node.Task) (any, error) {
 		return nil, node.ErrWait
 	}
 	caps.Discard(t.Node, []caps.Ticket{r.ticket})
+	r.run.job.inherited.relays--
 	return nil, nil
 }
 

@@ -25,6 +25,8 @@ type inheritance struct {
 	// programs are the host's that run for the job now.
 	programs    []*RunOnHost
 	programsRun uint64
+	// relays counts theirs, which may outlast them.
+	relays int
 }
 
 // give leaves closed what cannot be opened: most are descriptors that a harness has only forgotten. Its only error is ErrWait.

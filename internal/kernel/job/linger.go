@@ -119,7 +119,7 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	stalled := j.streams.stalled(n)
 	ran := now.Instructions != before.Instructions
 	working := now.Busy > 0 || now.Travelling()
-	unfinished := ran || working || now.Soonest != machine.Never || j.streams.awaitInput()
+	unfinished := ran || working || now.Soonest != machine.Never || j.inherited.runsOnHost() || j.streams.awaitInput()
 	did := slept
 	switch {
 	case stalled && written == l.written, working && !ran:

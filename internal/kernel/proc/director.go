@@ -31,6 +31,7 @@ type director struct {
 	options chaos.Options
 	search  chaos.Search
 	time    *node.Timeline
+	dates   dateMap
 	secret  *node.Secret
 	memory  *rvwmo.Memory // or nil
 

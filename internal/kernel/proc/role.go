@@ -29,7 +29,7 @@ type Role struct {
 	sleptAfter      uint64
 }
 
-// A call takes callTime by the job's clock. Its first second thread or process begins at a multiple of firstBirthAt, so that a longer path
+// A call takes callTime by the job's clock. The job's second thread or process begins at a multiple of firstBirthAt, so that a longer path
 // or one more variable shifts no later reading.
 const callTime, firstBirthAt = 500, 100 * node.Millisecond
 
@@ -78,6 +78,7 @@ func (t *Thread) isStopped() bool {
 }
 
 // Perform is Core.RunWithVectors for a thread that has a Role. It may stop before the budget is used up, or a little after.
+// The kernel has yet to count those instructions, so it must not look at the kernel's clock.
 func (t *Thread) Perform(budget uint64) (executed uint64, trap riscv.Trap) {
 	const yieldCall = 124
 	r, d := t.Role, t.Role.director

@@ -134,7 +134,7 @@ func duplicate(c *Call, target int, exact, closeOnExec bool, outOfRange abi.Errn
 func sysFstat(c *Call) (uint64, error) {
 	stat, err := applyAny[abi.Stat](c, new(caps.Stat))
 	if err == nil {
-		c.users().ShowStat(&stat)
+		c.Thread.ShowStat(&stat)
 		c.Mem.Write(c.Args[1], stat.Bytes())
 	}
 	return 0, err

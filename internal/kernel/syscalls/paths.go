@@ -176,7 +176,7 @@ func statAt(c *Call, flags int) (abi.Stat, error) {
 	}
 	if p.opened { // as the C library's fstat asks
 		stat, err := applyAny[abi.Stat](c, new(caps.Stat))
-		c.users().ShowStat(&stat)
+		c.Thread.ShowStat(&stat)
 		return stat, err
 	}
 	if w := c.walk; w != nil && w.nameless != nil {
@@ -186,7 +186,7 @@ func statAt(c *Call, flags int) (abi.Stat, error) {
 	if err != nil {
 		return stat, err
 	}
-	if c.users().ShowStat(&stat); c.walk != nil && stat.Nlink == 0 {
+	if c.Thread.ShowStat(&stat); c.walk != nil && stat.Nlink == 0 {
 		c.walk.nameless = new(stat)
 		return stat, c.checkWalk()
 	}

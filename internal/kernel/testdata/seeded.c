@@ -96,6 +96,7 @@ static void mark_signal(int signal) { mark(signal); }
 static void do_something(long self, unsigned long choice) {
     char byte = self;
     struct timespec time;
+    struct stat file;
     int fd, status;
     switch (choice % 13) {
     case 0: mark(usleep(choice % 300)); break;
@@ -116,7 +117,9 @@ static void do_something(long self, unsigned long choice) {
     case 6: /* a file that another kernel keeps, and its lock */
         fd = OK(open("/tmp/seeded", O_RDWR | O_CREAT, 0600));
         OK(TEMP_FAILURE_RETRY(flock(fd, LOCK_EX)));
-        mark(pread(fd, &status, 1, 0) >= 0), mark(pwrite(fd, &byte, 1, 0)), OK(flock(fd, LOCK_UN)), close(fd);
+        mark(pread(fd, &status, 1, 0) >= 0), mark(pwrite(fd, &byte, 1, 0)), OK(fstat(fd, &file)), OK(flock(fd, LOCK_UN)), close(fd);
+        mark(file.st_mtim.tv_nsec);
+        CHECK(labs(after(CLOCK_REALTIME, 0).tv_sec - file.st_mtime) <= 1);
         break;
     case 7: mark(after(CLOCK_MONOTONIC, 0).tv_nsec), mark(after(CLOCK_PROCESS_CPUTIME_ID, 0).tv_nsec), mark(sched_getcpu()); break;
     case 8: printf("%ld %lx\n", self, trail), fflush(stdout); break;
