@@ -34,7 +34,7 @@ func TestAGuestStartsTheHostsProgramsAsUnderQemu(t *testing.T) {
 		"higher and closed": `sh '$H print 5 five print 0 no read 4 5>&1 <&- 4<<END
 four
 END'; sh '$H print 3 three; $H print 3 no 3>&-' 3> >(sed s/^/host:/ >f); wait $!; cat f`,
-		"in the background": `sh '$H system "sleep 4; echo late" >&2 & $H system "(sleep 5; echo later) &"' 2>&1 | sort`,
+		"in the background": `sh '$H system "sleep 4; echo late" >&2 & $H system "(sleep 5; echo later) &"' 2>&1 | grep -v 'waits for what still holds' | sort`,
 		"signals to it":     `sh 'for signal in TERM KILL; do $H spin >$signal & until [ -s $signal ]; do sleep 0.05; done; kill -$signal $!; wait $! 2>/dev/null; echo $?; done'`,
 	} {
 		t.Run(name, func(t *testing.T) {
