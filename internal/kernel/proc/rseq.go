@@ -43,7 +43,9 @@ func (t *Thread) BeginTurn() {
 	if t.Rseq.Exposed && k.lastOnCore != t.TID && t.Role == nil { // with one, only the threads of its job count
 		t.preemptSequence()
 	}
-	k.lastOnCore = t.TID
+	if k.lastOnCore = t.TID; t.hasPolled() { // it may have lost the core in the middle of a wait, which is still to be told
+		t.Attention = true
+	}
 }
 
 func (t *Thread) preemptSequence() {

@@ -13,6 +13,8 @@ import (
 // All that is known is that it got no further ahead of whoever set the flag than lockstep allows. So in one playing
 // threads that share memory keep that pace, and the job is unsound if this makes it much longer.
 //
+// Threads that work between barriers are taken to wait only there (barrier.go).
+//
 // A thread that waits keeps no pace, but what it hears it may relay through memory. So in another playing, what the others
 // ran after it was woken on the host must wait until it is woken on the chip.
 
@@ -130,7 +132,7 @@ func (c *convoy) lapLength() uint64 { return min(1024+c.together/32, proc.Slice/
 
 // mayRun reports whether an actor is near enough to the rest of a company to go on. If not, it is resumed when it is.
 func (p *player) mayRun(a *actor, with *company) bool {
-	if p.convoys == nil || !with.several() {
+	if p.convoys == nil || !with.several() || a.inPhases {
 		p.leaveConvoy(a)
 		return true
 	}
