@@ -16,6 +16,8 @@ Each step is the `hostCall` that inherited descriptors already had. That gave at
   That is too late for make's jobserver and the harness's stdin, which other programs of the host's read. Those are given to the program as they are.
 - **The status waits only for what was written before the end,** which the client counts. To wait for the end of the pipe would hang on a daemon.
 - **The first version reaped the program at once,** and so dared not kill its group when the job ended: a grandchild was left running. It now stays a zombie until its pipes are closed.
+- **A write that failed was first dropped in silence,** as to `/dev/full`. A tester who compared 38 lines with qemu-user found that, and two differences that remain: a redirected file is a pipe, and ignored signals are not inherited.
+  To open the file by name on the host would mend the first for reads and appends. For `>log` it would lose the offset that other guests share.
 - The image's shells and utilities still stand in, or `system("./test")` would need binfmt.
 
 ## A chroot

@@ -75,3 +75,11 @@ func TestOnlyAnUnconfinedGuestOfTheEmulatorStartsTheHostsPrograms(t *testing.T) 
 		}
 	}
 }
+
+func TestAHostsProgramWhoseOutputIsLostFails(t *testing.T) {
+	t.Parallel()
+	got := emulate(t, up(t, 3), "rookery-riscv64", `$Q $P/static system '`+native(t)+` print 1 word >/dev/full'`)
+	if !strings.HasPrefix(got, "256\nrookery: what the host's ") || !strings.Contains(got, "wrote to its descriptor 1 is lost") {
+		t.Errorf("it printed %q", got)
+	}
+}

@@ -195,7 +195,11 @@ func (r *RunOnHost) step(t *node.Task) (abi.WaitStatus, error) {
 	if waits {
 		return 0, node.ErrWait
 	}
-	return abi.WaitStatus(r.end.result.Count), err
+	status := abi.WaitStatus(r.end.result.Count)
+	if status == 0 && slices.ContainsFunc(r.relays, func(relay *relay) bool { return relay.lost }) {
+		status = abi.StatusExited(1) // as the program would most likely have said, had its write failed
+	}
+	return status, err
 }
 
 // runsOnHost reports whether a program of the host's, or something that one has left, may yet write to the job.
@@ -214,6 +218,8 @@ type relay struct {
 	// data has been read, and not yet written.
 	data   []byte
 	copied int64
+	// lost says that the file has refused what the program took for written.
+	lost bool
 	// sized says that the file has an offset. retry is when to go back to one that does not block, and was not ready.
 	sized bool
 	retry int64
@@ -272,6 +278,10 @@ func (r *relay) copyOut(t *node.Task) error {
 		if r.ask = (node.Ask{}); err == abi.EAGAIN || err == abi.ERESTARTNOINTR || err == nil && count == 0 {
 			return r.pause(t)
 		} else if err != nil {
+			if err != abi.EPIPE {
+				r.lost = true
+				r.run.job.notes.addOnce("what the host's %s wrote to its descriptor %d is lost: %v", r.run.Program.Path, r.number, err)
+			}
 			return err
 		}
 		r.data, r.copied = r.data[count:], r.copied+int64(count)
