@@ -71,11 +71,14 @@ New jobs wait in their commands until this one is ended, as by Ctrl-C, and until
 // If the chip has been upgraded meanwhile, the command goes on as the new release, with argv. tell is told why it waits.
 func (f *stateFlag) openForJob(ctx context.Context, timeout *time.Duration, argv []string, tell func(string)) (*chip.Chip, chip.Door, error) {
 	const lookEvery = 200 * time.Millisecond
+	_, wasWaiting := os.LookupEnv(waitingVariable)
+	os.Unsetenv(waitingVariable)
 	c, door, err := f.enter(ctx)
-	if !errors.Is(err, chip.ErrDraining) {
+	if errors.Is(err, chip.ErrDraining) {
+		tell(fmt.Sprintf("waiting: %v, as for an upgrade", err))
+	} else if !wasWaiting {
 		return c, door, err
 	}
-	tell(fmt.Sprintf("waiting: %v, as for an upgrade", err))
 	began := time.Now()
 	for err != nil && wait.Sleep(ctx, lookEvery) {
 		if *timeout > 0 && time.Since(began) >= *timeout {
@@ -96,7 +99,7 @@ func (f *stateFlag) openForJob(ctx context.Context, timeout *time.Duration, argv
 			return nil, nil, err
 		case errors.Is(err, hostnet.ErrRefused) && strings.Contains(err.Error(), release.Version()): // as every release refuses another
 			installed, _ := os.Executable() // with no path there is nothing to become
-			return nil, nil, errors.Join(err, become(installed, argv))
+			return nil, nil, errors.Join(err, os.Setenv(waitingVariable, ""), become(installed, argv))
 		} // from outside, hosts that an upgrade has stopped fail in all other ways
 	}
 	if *timeout > 0 {
@@ -104,6 +107,9 @@ func (f *stateFlag) openForJob(ctx context.Context, timeout *time.Duration, argv
 	}
 	return c, door, err
 }
+
+// waitingVariable tells the program that a command from outside becomes to go on waiting. The hosts may have yet to join each other.
+const waitingVariable = "ROOKERY_WAS_WAITING"
 
 func (f *stateFlag) enter(ctx context.Context) (c *chip.Chip, door chip.Door, err error) {
 	if f.address != "" {
