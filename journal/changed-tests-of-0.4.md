@@ -55,3 +55,25 @@ A bug may stay only if no right answer can be had, and then must not pass in sil
 A model that did not write them read them in `git diff 6d5399bb 35489534`.
 - `TestAnotherUsersRemovedFileDoesNotOutlastItsServerInSilence` accepts status 0 only if the host's reader has got the job's bytes, which is the right result. Its second case kills the server later, and demands 125 as before. As strict.
 - `spec/leases` now allows a Problem with no conflict, only after a deputy was killed in its call. There two histories leave one state, and the old model let the other of them pass with a Note. So a silent wrong answer has become a loud doubt.
+
+## After 77dde77d
+Another model that wrote none of the changes read each test, judge, model and reproducer that was changed, moved or deleted since. It judged by reading, and ran none of them against the old code.
+Three tests lost their names, and each has a successor. Each of the eleven deleted reproducers has a real test. No seed was changed. The tests that moved to `cores`, `hostnet` and `controller` were compared line by line, and want what they did.
+
+| change | verdict |
+|---|---|
+| `TestAReadOnlyTreeIsUnpackedByAUserWhoIsNotRoot` skips without user namespaces, and lets root fill what it has itself shut | The second is right, by Linux, and the refusal has a new test. The skip is weaker, because the product is: there, and in a set-gid folder, `tar x` worked at 77dde77d and now fails |
+| The audit's `builds` lets the previous program stay, on one host whose clock was set back | Weaker, and right: Linux's `make` does so too. It does not check that the program is in fact dated after the objects, so in those builds alone a lost link would pass. The objects are still compared |
+| The audit's `clocks` lets the real clock go back on one host across a `skew` | Weaker, and right by the new rule. Its bound is the furthest skew of any scene, and not that fault's |
+| Three tests of the clock, and `latestdate_test.go`, now run as many hosts | Accepted. They want a date that never goes back, which holds only there. One host has new tests. `TestBuildsAreRightWhenTheOneHostsClockIsWrong` is stricter |
+| `TestBytesThatTwoReadersGotFailTheCommand` became `TestACopyFromStdinWaitsForAStoppedClient` | Stricter: it wants each byte once. But no test on a real chip now reaches the guard that gives 125 for a reader whom `/proc` does not show |
+| `TestNoByteOfStdinGoesToTwoReaders` reads for two seconds, where it read 30,000 times | Accepted: the count was there to pass a second's allowance. It no longer accepts 125 |
+| `TestAKernelWaitsForALostHostIfAnothersMachineHasRestarted` hides the host's memos | As strict, for the case in which the wait is still right. The other case has tests of its own, with an old disk too |
+| An upgrade's test releases its job by `exec --in` | As strict. But it shows that a running job which waits for a new one now holds an upgrade up, as the manual says |
+| `TestInstancesAreToldAgainThoughNothingChanges` counts calls of a fake; the tests of room have fake peers | The first is weaker: nothing in it shows that the call reaches a socket. The real measuring of room has a new test |
+| `TestStreamsKeepToTheHostsMemory`, for ad6's reproducer | Stricter: the same 256 MiB, with 24 jobs too, and it checks the bytes. Neither counts the clients |
+| aq7's test skips without fanotify | Accepted. The bug stays there, and the manual says so |
+| `TestAStallHoldsAProcessAndWakesNone` no longer waits for a stall of the stopped process | Accepted, since a hunt now leaves those alone. Nothing tests one that stops just before it is stalled |
+| `TestTurnsAreFewerWhileKernelsAreBehind` has other figures | They state a new policy, with narrower ranges |
+| A line of a script takes two messages from the gateway, not three | Stricter, and still exact |
+| The emulator's tests want a program of the host's to run there, where they wanted a refusal | As strict: each tells the host's answer from that of the image's namesake |

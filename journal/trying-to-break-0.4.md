@@ -47,3 +47,46 @@ The stories' judge was written for 0.3.0, and was not changed.
 ## Not tried
 `binfmt_misc`, a fork bomb, Ctrl-Z in a shell on a terminal, a kernel that is blocked while the others run, restores, and hosts' full disks.
 The records were made before the last fixes, so the check after those is still owed.
+
+## After 77dde77d
+A second tester, a model that wrote none of that work, tried it on three busy cores as it arrived. Linux, qemu-user and a build of 77dde77d were the judges. No confirmed write was lost.
+Three of the fixes had each made something worse, and the first cure of one gave a wrong answer.
+
+| fault | in 77dde77d | outcome |
+|---|---|---|
+| With `--host-memory 200m`, `cat big >file` hung for good, as did `attach` after a write of 256 KiB. The client waited for the rest of a write, for which [ad6](bugs/ad6-streams-pass-host-memory.md)'s credit was too small | no | Mended: `TestLargeCallsOnStreamsOfASmallHost` |
+| Beside a printer whose reader took 80 KB/s, a process that printed nothing made 1 of 200 writes in 20 s. Beside one with a fast reader, 8 MB took 24 s | 0.6 s; 1.0 s | Mended: 1.5 s and 1.2 s |
+| That fix, as the tester had proposed it, let a lock go past a slow reader. Two blocks that were printed under `flock` were mixed in 60 runs, with status 0 | no | Mended: `TestASlowReaderGetsBlocksWholeUnderALock` |
+| After [st1](bugs/st1-another-job-misses-output.md)'s fix, `grep` never reached the end of another job's busy log | 1.9 s | Mended: 0.7 s |
+| `lseek` with `SEEK_HOLE` gave an old end of a file that the host was writing, about once in 100 | not tried | Mended |
+| `umount` of a folder just after its job was busy 17 times in 40, for the retained descriptors | 1 in 40 | Mended: 0 in 20. Its author still saw 1 in 20 |
+| For a user who is not root, `tar x` of a read-only tree fails in a set-gid folder | it worked | It stays a refusal: see [bk6](bugs/bk6-widening-undoes-the-hosts-chmod.md) |
+| `ls -l` waits while another job's client is stopped, if that prints to a file there. `jobs` shows no wait | not tried | The manual has the wait |
+| `riscv64` ignored a drain, so 167 tests failed with 125 during an upgrade | no drain | Mended: it waits as `exec` does |
+| Under a seed, new files had the real date and the clock had 2033, so a right test failed | no seeds | Mended. But `cp -p` of such a file then dates its copy 2033 on the host |
+| A program of the host's that a guest starts has pipes for its files. So it succeeds with `>/dev/full`, and its appends by name overtake those by its stdout. It does not inherit ignored signals | refused | The first is mended, which was not tried again. The others are limits |
+| The host and a job write different bytes of one file without rest, and the server is killed: status 125, and up to six needless copies | also | Open. Nothing is lost |
+| Writing and reading in turn a file that the host keeps writing takes about 15 ms a round | 0.03 ms | Open. It is a cost of [ai7](bugs/ai7-open-files-show-appends-out-of-order.md) |
+| For a user who is not root, `mv` of a read-only directory that the job has made, to another parent, gives `EACCES` | also | Open |
+
+One alarm was true. Under `rvwmo`, `pthread_rwlock_unlock` of Debian 12's cross library loses updates, and its code does lack the fence. That of GCC 14 passes.
+
+| subject | what held |
+|---|---|
+| `rookery check --load day`, with all faults, on 5 and on 8 kernels | Seeds 2692596436 and 4131821256: 87,795 calls, 55 faults. Every promise was kept |
+| `rookery check --hosts 4` | Seed 1160146769: 13,448 calls, 9 faults. Every promise was kept |
+| builds | 20 of `make -O -j4 \| tee`, each after an edit of a header, beside 30 commits of git, through 18 kills and pauses of kernels, servers and clients |
+| running what a job has built | 180 programs that were written in ten ways, also by mappings and by writers that were killed, on each of two builds. None was busy or short |
+| files that the host keeps writing | 38,000 rounds of seven ways to read and three to find the size, on three kernels, also through faults |
+| retained files | 170,000 opens while the host replaced files and exchanged directories. Each descriptor stayed with its file. Three opens, in a run with faults, missed a file whose old directory was being removed, as a race on Linux can |
+| streams | 18 ways to share stdin; pipelines of three jobs; jobs that print to each other's files; a stuck pipe; a terminal that is stopped, not read, or interrupted |
+| an ordinary user | `tar`, `cp -a` and `mv` of read-only trees in seven ways, and git's `gc`, `clone` and `repack` |
+| clocks | Four settings and a kill under a running job, and `down` and `up` with a wrong clock |
+| drains | Two at once, one killed, one stopped, and through `down` and `up`. Four clients of `exec` lost no job in an upgrade |
+| the queue | Twelve detached jobs that spin until a thirteenth has run, with the dispatcher killed |
+| quick calls | 3 million random maps, faults, reads and calls of new code under a timer, equal to qemu-user's, also through three kills |
+| seeds | 24 right programs of threads and processes under both memory models, and Go's tests of `sync`, `sync/atomic` and `context`. Each run repeated. 15 odd values |
+| the host's programs | 38 lines of shell beside qemu-user, and twelve starts during a kill, each of which ran once |
+| `rookery model` | 29 odd chip files, 12 bad records or paths, and a build on 22 chips. Half the clock doubles the time, and half the cores nearly so |
+
+Not tried: rsync itself, `--connect`, folders on FUSE or NFS, a drain of many hosts, `binfmt`, and any chip of over eight kernels.
