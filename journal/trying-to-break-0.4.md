@@ -50,7 +50,7 @@ The records were made before the last fixes, so the check after those is still o
 
 ## After 77dde77d
 A second tester, a model that wrote none of that work, tried it on three busy cores as it arrived. Linux, qemu-user and a build of 77dde77d were the judges. No confirmed write was lost.
-Three of the fixes had each made something worse, and the first cure of one gave a wrong answer.
+Four of the fixes had each made something worse, and the first cure of one gave a wrong answer.
 
 | fault | in 77dde77d | outcome |
 |---|---|---|
@@ -73,10 +73,10 @@ One alarm was true. Under `rvwmo`, `pthread_rwlock_unlock` of Debian 12's cross 
 
 | subject | what held |
 |---|---|
-| `rookery check --load day`, with all faults, on 5 and on 8 kernels | Seeds 2692596436 and 4131821256: 87,795 calls, 55 faults. Every promise was kept |
+| `rookery check --load day`, with all faults, on 5 and on 8 kernels | Seeds 2692596436 and 4131821256: 87,795 calls, 53 faults. Every promise was kept |
 | `rookery check --hosts 4` | Seed 1160146769: 13,448 calls, 9 faults. Every promise was kept |
 | builds | 20 of `make -O -j4 \| tee`, each after an edit of a header, beside 30 commits of git, through 18 kills and pauses of kernels, servers and clients |
-| running what a job has built | 180 programs that were written in ten ways, also by mappings and by writers that were killed, on each of two builds. None was busy or short |
+| running what a job has built | 120 programs that were written in ten ways, also by mappings and by writers that were killed, on each of two builds. None was busy or short |
 | files that the host keeps writing | 38,000 rounds of seven ways to read and three to find the size, on three kernels, also through faults |
 | retained files | 170,000 opens while the host replaced files and exchanged directories. Each descriptor stayed with its file. Three opens, in a run with faults, missed a file whose old directory was being removed, as a race on Linux can |
 | streams | 18 ways to share stdin; pipelines of three jobs; jobs that print to each other's files; a stuck pipe; a terminal that is stopped, not read, or interrupted |
@@ -87,6 +87,6 @@ One alarm was true. Under `rvwmo`, `pthread_rwlock_unlock` of Debian 12's cross 
 | quick calls | 3 million random maps, faults, reads and calls of new code under a timer, equal to qemu-user's, also through three kills |
 | seeds | 24 right programs of threads and processes under both memory models, and Go's tests of `sync`, `sync/atomic` and `context`. Each run repeated. 15 odd values |
 | the host's programs | 38 lines of shell beside qemu-user, and twelve starts during a kill, each of which ran once |
-| `rookery model` | 29 odd chip files, 12 bad records or paths, and a build on 22 chips. Half the clock doubles the time, and half the cores nearly so |
+| `rookery model` | 29 odd chip files, 11 bad records or paths, and a build on 22 chips. Half the clock doubles the time, and half the cores nearly so |
 
 Not tried: rsync itself, `--connect`, folders on FUSE or NFS, a drain of many hosts, `binfmt`, and any chip of over eight kernels.
