@@ -51,6 +51,7 @@ const (
 	Slack            // slack.go: a paced kernel lets its timers and mail gather
 	Hurrying         // slack.go: urgent mail ends that
 	Gaps             // pace.go: a kernel that hears from many sides leaves a gap between its windows
+	QuietChores      // replica/tracker.go: a paced kernel's second backup is sent its entries as mail
 	Humility         // ration.go: a computation gives way to paced work
 	Ration           // ration.go: but not for a part of the time
 	ShortSlices      // replica/engine.go: a kernel whose pages others ask for looks at its mail more often
@@ -103,6 +104,7 @@ var names = [count]string{
 	Slack:            "slack",
 	Hurrying:         "hurrying",
 	Gaps:             "gaps",
+	QuietChores:      "quiet-chores",
 	Humility:         "humility",
 	Ration:           "ration",
 	ShortSlices:      "short-slices",

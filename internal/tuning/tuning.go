@@ -107,9 +107,12 @@ func Without(off Set) *Board { return &Board{off: off} }
 func (b *Board) On(s Switch) bool { return b == nil || !b.off.Has(s) }
 
 // Count notes one use.
-func (b *Board) Count(s Switch) {
+func (b *Board) Count(s Switch) { b.Add(s, 1) }
+
+// Add notes so many.
+func (b *Board) Add(s Switch, uses uint64) {
 	if b != nil {
-		b.uses[s].Add(1)
+		b.uses[s].Add(uses)
 	}
 }
 

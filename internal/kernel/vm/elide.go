@@ -62,6 +62,11 @@ func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64,
 	return executed, lacked
 }
 
+// MayElide reports whether Elide might do anything. Of the registers it needs only the PC.
+func (x *Accessor) MayElide(r *riscv.Registers, fault riscv.Trap) bool {
+	return x.lockAt(r, fault) != nil
+}
+
 // lockAt returns the record of a fault's page, if that may be for a lock which is worth eliding, and otherwise nil.
 func (x *Accessor) lockAt(r *riscv.Registers, fault riscv.Trap) *page {
 	a, index := x.Space.arenaAt(fault.Addr), fault.Addr>>pageShift

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/failpoint"
 	"rookery/internal/replication/commit"
 	"rookery/internal/replication/wal"
+	"rookery/internal/tuning"
 )
 
 // A commit needs a quorum and no more. So the leader ships each window at once only to that many backups, the eager
@@ -251,10 +252,11 @@ func (t *tracker) step(idle bool) (chores bool) {
 	}
 	t.findLate()
 	urgent := t.n.fire(&t.hurryAt) || t.rush || t.isChanging() || !t.hasEagerQuorum() && t.onDisks() < g.store.Log.LastIndex()
-	if urgent || chores || g.unfed.isLong() {
+	catchUp := urgent || chores && (idle || !t.shipAtLeisure())
+	if catchUp || g.unfed.isLong() {
 		g.feedRaft()
 	}
-	if urgent || chores {
+	if catchUp {
 		t.rush = false
 		for _, b := range t.backups {
 			// A busy kernel's next window will carry the notice of a commit.
@@ -267,6 +269,25 @@ func (t *tracker) step(idle bool) (chores bool) {
 		t.n.again = true
 	}
 	return chores
+}
+
+// shipAtLeisure brings the backups of a kernel with slack up to date, if all take entries as they come, and reports whether it did.
+// Raft's own append would wake a keeper, and its answer the leader.
+func (t *tracker) shipAtLeisure() bool {
+	for _, b := range t.backups {
+		if !t.isFit(b) || t.laneTo(b, true) != Mail {
+			return false
+		}
+	}
+	if !t.n.cfg.Switches.Use(tuning.QuietChores) {
+		return false
+	}
+	for _, b := range t.backups {
+		if !b.eager {
+			t.ship(b, lazily, true)
+		}
+	}
+	return true
 }
 
 // stillLeads lets Raft catch up with what it has been told, which may end the term.
