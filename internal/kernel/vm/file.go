@@ -197,7 +197,7 @@ type Packed struct {
 	bindings Bindings
 }
 
-// A Piece is whole pages of a file.
+// A Piece is whole pages of a file, but for zeros at the end of the last.
 type Piece struct {
 	Offset uint64
 	Bytes  []byte
@@ -208,10 +208,20 @@ func (o *Object) Pack() Packed {
 	packed := Packed{size: o.size, bindings: o.Bindings()}
 	for index, p := range o.pages.each(everything) {
 		if p.frame != nil {
-			packed.Pieces = append(packed.Pieces, Piece{index << pageShift, slices.Clone(p.frame.page()[:])})
+			packed.Pieces = append(packed.Pieces, Piece{index << pageShift, slices.Clone(beforeZeros(p.frame.page()))})
 		}
 	}
 	return packed
+}
+
+// beforeZeros returns a start of a page that is not empty, and that only zeros follow. Most files that move are far less than a page.
+func beforeZeros(page *[PageSize]byte) []byte {
+	const step = 128
+	end := PageSize
+	for end > step && [step]byte(page[end-step:]) == [step]byte{} {
+		end -= step
+	}
+	return page[:end]
 }
 
 // Unpack makes the pages at their new home, which cannot refuse them.

@@ -274,6 +274,9 @@ func (t *tracker) step(idle bool) (chores bool) {
 // shipAtLeisure brings the backups of a kernel with slack up to date, if all take entries as they come, and reports whether it did.
 // Raft's own append would wake a keeper, and its answer the leader.
 func (t *tracker) shipAtLeisure() bool {
+	if t.g.lead.progress.timer > t.n.now+choresEvery {
+		return false // its note that all is quiet must not overtake the entries
+	}
 	for _, b := range t.backups {
 		if !t.isFit(b) || t.laneTo(b, true) != Mail {
 			return false

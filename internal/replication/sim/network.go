@@ -29,6 +29,8 @@ type network struct {
 	clear   map[connection]int64
 	blocked map[[2]int]bool
 	frames  int
+	// counts has those of each connection.
+	counts map[connection]int
 	// echo is the number of a frame that arrives a second time, echoAfter later.
 	echo      int
 	echoAfter time.Duration
@@ -42,6 +44,7 @@ type connection struct {
 
 func (n *network) init(c *Chip) {
 	n.chip, n.clear, n.blocked = c, map[connection]int64{}, map[[2]int]bool{}
+	n.counts = map[connection]int{}
 	n.usual = []time.Duration{30 * time.Microsecond, 200 * time.Microsecond, time.Millisecond}[c.rand.IntN(3)]
 }
 
@@ -49,6 +52,7 @@ func (n *network) init(c *Chip) {
 func (n *network) arrivals(conn connection, size int) []int64 {
 	c := n.chip
 	n.frames++
+	n.counts[conn]++
 	took := c.between(n.usual/8, n.usual) + n.delay
 	if (conn.lane == replica.Bulk || c.clients[conn.from] != nil) && slices.Contains(n.narrow, int(conn.to)) {
 		if n.narrowFree > c.now+int64(n.narrowQueue) {
@@ -120,3 +124,8 @@ func (p *process) SendClient(token uint64, frame []byte) {
 
 // Frames counts the frames that have been sent.
 func (c *Chip) Frames() int { return c.net.frames }
+
+// FramesOn counts those that one instance has sent another on a lane.
+func (c *Chip) FramesOn(lane replica.Lane, from, to int) int {
+	return c.net.counts[connection{uint64(from), uint64(to), lane}]
+}
