@@ -29,6 +29,7 @@ func TestAnotherJobsUseOfAnOutputFollowsWhatWasPrinted(t *testing.T) {
 				c.before+"; echo set; read x; mkdir /tmp/go; "+await("printed")+"echo using; "+c.use+"; mkdir /tmp/used"))
 			user.await("set\n")
 			printer.stop()
+			time.Sleep(time.Second) // or the print itself would wait, just after a use
 			user.enter("\n")
 			user.await("using\n")
 			time.Sleep(time.Second) // for a use that does not wait
@@ -38,4 +39,14 @@ func TestAnotherJobsUseOfAnOutputFollowsWhatWasPrinted(t *testing.T) {
 			expect(t, "the file", onHost(t, dir, "cat log"), c.left)
 		})
 	}
+}
+
+func TestAJobReachesTheEndOfAnothersOutput(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	printer := writing(t, dir+"/log", os.O_TRUNC, on(t, chip, "exec", "--dir", dir, "sh", "-c", "until [ -e /tmp/stop ]; do echo line; done"))
+	waitUntil(t, "some output", func() bool { return must(os.Stat(dir+"/log"))(t).Size() > 100<<10 })
+	expect(t, "the lines", run(t, on(t, chip, "exec", "--dir", dir, "uniq", "log")), "line\n")
+	run(t, on(t, chip, "exec", "mkdir", "/tmp/stop"))
+	printer.ends(0)
 }

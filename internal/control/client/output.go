@@ -287,10 +287,26 @@ func isFull(w io.Writer) bool {
 // confirmOutput answers on the link that asked, since the kernel asks anew on another.
 func (s *session) confirmOutput(ctx context.Context, asker *link, m message.AwaitOutput) {
 	writers := [...]io.Writer{message.Stdout: s.job.Stdout, message.Stderr: s.job.Stderr}
-	for _, stream := range []message.Stream{message.Stdout, message.Stderr} {
-		s.outputs[stream].awaitOffset(stream, m.Ends[stream], writers[stream])
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		for _, stream := range []message.Stream{message.Stdout, message.Stderr} {
+			s.outputs[stream].awaitOffset(stream, m.Ends[stream], writers[stream])
+		}
+	}()
+	const nextLook = 10 * time.Millisecond
+	for look := time.After(stuckAfter); ; {
+		select {
+		case <-written:
+			asker.send(ctx, message.OutputWritten{})
+			return
+		case <-look:
+			if look = time.After(nextLook); isFull(s.job.Stdout) || isFull(s.job.Stderr) {
+				look = nil
+				asker.send(ctx, message.OutputLags{})
+			}
+		}
 	}
-	asker.send(ctx, message.OutputWritten{})
 }
 
 func (out *output) writeBatch(w io.Writer, batch []byte, steps []outputStep) (err error) {

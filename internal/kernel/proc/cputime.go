@@ -50,6 +50,7 @@ func (t *Thread) chargeUser(time int64) {
 func (t *Thread) ChargeKernel(n *node.Node, ticks uint64) {
 	t.charged.System += ticks
 	n.SystemTicks += ticks
+	t.Process.Account.Effort += ticks * systemEffort
 	t.charged.Faults, t.Mem.Faults = t.charged.Faults+t.Mem.Faults, 0
 	if t.charged.System%Slice < ticks && !t.gone {
 		t.CheckCPUTime()
@@ -58,6 +59,9 @@ func (t *Thread) ChargeKernel(n *node.Node, ticks uint64) {
 
 // CheckCPUTime sends the signals that the thread's running has made due. It is called between time slices.
 func (t *Thread) CheckCPUTime() {
+	if t.Role != nil && t.Role.director.performing { // only the end of a turn is at the same place in every run
+		return
+	}
 	t.fireTimers()
 	p := t.Process
 	if !p.groupState.Timed {
