@@ -93,9 +93,12 @@ func (k *Table) newDirector(o *chaos.Options) *director {
 	return d
 }
 
+// HasDirectors reports whether Direct may do anything.
+func (k *Table) HasDirectors() bool { return len(k.directors) > 0 }
+
 // Direct has the directors look at their jobs. No task may be ready before, and none is after.
 func (k *Table) Direct() {
-	if len(k.directors) > 0 {
+	if k.HasDirectors() {
 		k.directAll()
 	}
 }
