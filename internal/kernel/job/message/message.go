@@ -23,6 +23,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/chaos"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/ipc/socket/netmsg"
 	"rookery/internal/machine"
@@ -128,6 +129,8 @@ type Start struct {
 	Profile bool
 	// Lockstep has all the threads of an observed job get on at one pace, whatever the host gives them.
 	Lockstep bool
+	// Detail is for a job that has both of those.
+	Detail event.Detail
 	// Jostle has threads that share memory take short turns, so that their races show.
 	Jostle bool
 	// Chaos, unless it is nil, has the job run as a seed chooses. It rules out Profile and Lockstep.
