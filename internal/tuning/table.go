@@ -34,9 +34,15 @@ const (
 	Skimming                    // fs/stretch.go: a large file in memory is read from afar with no grant for each page
 	Scans                       // fs/scan.go: a kernel that walks a tree is granted a whole directory
 	Retention                   // fs/folder_retained.go: a folder's server keeps cached files open, so that their opens send nothing
+	LateCloses                  // fs/folder_linger.go: a folder's server goes on holding a file that has been closed
 	Announcements               // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
+
+	// Commits between hosts.
+	SyncsBeside      // replica/barrier.go: a keeper syncs beside its loop
+	OverlappingSyncs // replica/barrier.go: it begins a sync before the last has ended
+	OwnCopies        // commit/fan.go: a leader that has written an entry is part of its mail's fan
 
 	// The rules for cores. The files are package cores's, unless they say otherwise.
 
@@ -91,9 +97,13 @@ var names = [count]string{
 	Skimming:         "skimming",
 	Scans:            "scans",
 	Retention:        "retention",
+	LateCloses:       "late-closes",
 	Announcements:    "announcements",
 	NameLoans:        "name-loans",
 	PrefixLoans:      "prefix-loans",
+	SyncsBeside:      "syncs-beside",
+	OverlappingSyncs: "overlapping-syncs",
+	OwnCopies:        "own-copies",
 	Turns:            "turns",
 	OldestFirst:      "oldest-first",
 	FreshFirst:       "fresh-first",

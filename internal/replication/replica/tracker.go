@@ -190,6 +190,11 @@ func (t *tracker) keepersSync() bool {
 	return t.g.seat == 0 && t.n.cfg.Mode.SavesBySync() && t.n.cfg.Layout.Keepers() > 0
 }
 
+// fans reports whether mail goes through seats side by side. A stand-in's always has its own among them.
+func (t *tracker) fans() bool {
+	return t.keepersSync() || t.n.journal != nil && t.n.cfg.Mode.SavesBySync() && t.n.cfg.Switches.On(tuning.OwnCopies)
+}
+
 // onDisks is the last entry that is known to be committed. Raft may not have heard of that yet, or may count a write that the leader has put off.
 func (t *tracker) onDisks() uint64 {
 	written := t.g.store.Written()
