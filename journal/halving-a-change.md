@@ -1,7 +1,7 @@
 # Halving the cost of a change
 
 ## The problem
-A change of the day costs about 9 µs on EPYC, and its floor was put at 3. **The aim was half, and it is missed: a change is about 4% cheaper.**
+A change of the day costs about 9 µs on EPYC, and its floor was put at 3. **The aim was half, and it is missed: a change is about 5% cheaper.**
 
 ## Where it goes
 One profile of the day on 256 kernels and 32 virtual EPYC cores, with the first two changes below. It cost 9.8 µs, on cores that waited for the host's.
@@ -37,6 +37,15 @@ The same local calls take about 1.2 µs when the caches are hot. **So the result
 | **No `fstat` before a write that comes within 20 ms of the last.** It was 10, and a full host's slack is 13 | 0.2% | its part of a profile. Another program's write between two such is now left to the scrub, as for any busy log |
 | Sockets are read by `recvfrom`, which skips the layer of files | not seen | |
 | all | 3.5% | pairs: 9.9, 10.2, 11.0 µs for 10.2, 10.9, 11.1 |
+
+| `day` for 10 s on 256 kernels and 32 virtual EPYC cores, in turn | before | after |
+|---|---|---|
+| µs a change | 11.5, 9.73, 9.73 | 9.15, 9.53, 8.95 |
+| millions of changes a second, flat out | 1.38, 1.65, 1.63 | 1.76, 1.71, 1.99 |
+| p99 of a create, ms | 746, 121, 128 | 119, 135, 117 |
+| seconds for which the cores waited for the host's | 16.2, 4.0, 6.0 | 3.7, 6.4, 1.3 |
+
+The cost follows that waiting. Runs that waited alike differ by 6% and 2%. `workday` and `bursty` were not timed.
 
 A streak is invisible, as each quick path is. `TestStreaksAreInvisibleToTheTranslator` fails if a result is lost at its end, and both that and `TestQuickPathsAreInvisible` if it outlasts its slice.
 Neither fails if it passes a task that is ready, since their calls wake none.
