@@ -24,7 +24,7 @@ func hogs(t *testing.T, kernels int, jobs []message.Start, until func(*sim.Chip)
 		}
 		client.Send(codec.Append(nil, job))
 	}
-	if err := chip.RunUntil(func() bool { return len(nodesOf(chip, kernels)) == kernels && until(chip) }); err != nil {
+	if err := chip.RunUntil(func() bool { return chip.Machine(0) != nil && until(chip) }); err != nil {
 		t.Fatal(err)
 	}
 	return chip

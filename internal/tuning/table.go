@@ -37,6 +37,8 @@ const (
 	Announcements               // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
+	Dispersal                   // sched/disperse.go: a kernel with far more processes than another sends it some
+	Serving                     // sched/service.go: a kernel that many depend on keeps new programs away
 
 	// The rules for cores. The files are package cores's, unless they say otherwise.
 
@@ -47,11 +49,13 @@ const (
 	BoundTurns       // binding.go: a turn has a core of its own
 	Rushing          // replays.go: a replay takes a higher priority
 	BoundLoops       // manners.go: on a full host a paced loop keeps to a few cores
+	ServingLoops     // manners.go: but that of a kernel that many depend on may use any
 	LoopsFollowTurns // manners.go: such a loop goes to its turn's core
 	NicerLoops       // manners.go: a paced instance gives way to the keepers
 	Slack            // slack.go: a paced kernel lets its timers and mail gather
 	Hurrying         // slack.go: urgent mail ends that
 	Gaps             // pace.go: a kernel that hears from many sides leaves a gap between its windows
+	Pieces           // snapshot/stage.go: a checkpoint is written in pieces, while its kernel goes on
 	Humility         // ration.go: a computation gives way to paced work
 	Ration           // ration.go: but not for a part of the time
 	ShortSlices      // replica/engine.go: a kernel whose pages others ask for looks at its mail more often
@@ -93,6 +97,8 @@ var names = [count]string{
 	Announcements:    "announcements",
 	NameLoans:        "name-loans",
 	PrefixLoans:      "prefix-loans",
+	Dispersal:        "dispersal",
+	Serving:          "serving",
 	Turns:            "turns",
 	OldestFirst:      "oldest-first",
 	FreshFirst:       "fresh-first",
@@ -100,11 +106,13 @@ var names = [count]string{
 	BoundTurns:       "bound-turns",
 	Rushing:          "rushing",
 	BoundLoops:       "bound-loops",
+	ServingLoops:     "serving-loops",
 	LoopsFollowTurns: "loops-follow-turns",
 	NicerLoops:       "nicer-loops",
 	Slack:            "slack",
 	Hurrying:         "hurrying",
 	Gaps:             "gaps",
+	Pieces:           "pieces",
 	Humility:         "humility",
 	Ration:           "ration",
 	ShortSlices:      "short-slices",

@@ -41,6 +41,9 @@ func (c *crowd) add(job node.Name, tasks int) {
 	}
 }
 
+// Population is how many threads are here.
+func (k *Table) Population() int { return len(k.threads) }
+
 func (k *Table) tasks() int { return len(k.threads) + len(k.zombies) }
 
 func mostTasks(n *node.Node) int { return int(n.TotalMemory() / memoryPerTask) }

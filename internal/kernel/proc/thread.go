@@ -152,6 +152,8 @@ type Plans struct {
 	Came, CameBehind int64
 	// Stalled is Ticks when it last waited for another kernel.
 	Stalled uint64
+	// KeepsTime says that it has asked to sleep until a time that had passed.
+	KeepsTime bool
 	// Woke is Ticks when it last came back from any wait.
 	Woke uint64
 	// Blocked is when it last began to wait in a trap.

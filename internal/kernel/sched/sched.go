@@ -31,13 +31,15 @@ type Scheduler struct {
 	// errand is that of such a thread.
 	errand errand
 
-	balancer balancer
-	nursery  nursery
-	churn    churn
-	pace     pace
-	speed    speedometer
-	hints    hints
-	lookout  lookout
+	balancer  balancer
+	nursery   nursery
+	churn     churn
+	pace      pace
+	speed     speedometer
+	hints     hints
+	service   service
+	dispersal dispersal
+	lookout   lookout
 }
 
 var part = node.NewPart(func(n *node.Node) *Scheduler { return &Scheduler{node: n, table: proc.Of(n)} })
@@ -68,6 +70,7 @@ func (s *Scheduler) BeginWindow() {
 	s.speed.beginWindow(s.node, now, s.table.Current != nil)
 	s.hints.beginWindow(s.node, now)
 	s.noteWarmth(now)
+	s.noteService(now)
 }
 
 // EndWindowInputs is called for each entry, after its messages, which may be what a spinner waits for.
@@ -78,7 +81,7 @@ func (s *Scheduler) Stalled(t *proc.Thread, calling bool) {
 	if calling {
 		extendStreak(t)
 	}
-	if t.Plans.Stalled = t.Ticks; s.Pressed(t) {
+	if t.Plans.Stalled = t.Ticks; !s.isBrief(t) {
 		if s.stalled = s.node.Now(); calling {
 			s.errand.begin(t, s.stalled)
 		}
@@ -108,7 +111,7 @@ func (s *Scheduler) demand(job node.Name) int {
 // with many such, any kernel has some at the start of a window, so they are no reason to leave one or to shun it.
 func (s *Scheduler) passersBy(job node.Name) (count int) {
 	for _, t := range s.table.Queue.Woken() {
-		if t.Process.Job != job && !s.Pressed(t) {
+		if t.Process.Job != job && s.isBrief(t) {
 			count++
 		}
 	}

@@ -1,4 +1,4 @@
-// The jobs of shares_test.go.
+// The jobs of shares_test.go and disperse_test.go.
 #include <string.h>
 #include <unistd.h>
 
@@ -8,5 +8,9 @@ int main(int argc, char **argv) {
         for (;;) fork();
     if (strcmp(argv[1], "calls") == 0)
         for (;;) close(-1);
+    if (strcmp(argv[1], "sleepers") == 0) {
+        for (int i = 0; i < 9; i++) fork();
+        for (;;) sleep(1);
+    }
     for (volatile long i = 0;; i++) {}
 }

@@ -10,7 +10,7 @@ import "slices"
 const Any = 0
 
 // bind gives each turn a core if all cores are wanted, and otherwise frees them all. A turn keeps the core that it has,
-// or else gets its loop's if that is free.
+// or else gets the next that is free from its loop's on.
 func (a *Arbiter) bind(wanted bool) {
 	wanted = wanted && a.hasAll && a.cores <= mostBound
 	a.holders = slices.Grow(a.holders[:0], a.cores+1)[:a.cores+1]
@@ -24,12 +24,20 @@ func (a *Arbiter) bind(wanted bool) {
 	}
 	for _, r := range a.running {
 		if wanted && r.core == Any {
-			if r.core = r.wants.Home; r.core == Any || r.core > a.cores || a.holders[r.core] != nil {
-				r.core = slices.Index(a.holders[1:], nil) + 1 // or Any, if none is free
-			}
+			r.core = a.freeFrom(r.wants.Home)
 			a.holders[r.core] = r
 		}
 	}
+}
+
+// freeFrom returns Any if no core is free.
+func (a *Arbiter) freeFrom(first int) int {
+	for i := range a.cores {
+		if core := 1 + (max(first, 1)-1+i)%a.cores; a.holders[core] == nil {
+			return core
+		}
+	}
+	return Any
 }
 
 // loopsAreBound reports that the host is full, however few the turns are.

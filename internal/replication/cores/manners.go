@@ -12,6 +12,8 @@ import "rookery/internal/tuning"
 //
 // A long computation stops for each of its kernel's windows. If the loop then queued on another core, the turn's would stand idle.
 // So a loop that is bound goes with its turn (journal/filling-the-cores.md).
+//
+// The loop of a kernel that is Serving has several times the load of another, and many wait for it. So it is dealt to no core, and takes any.
 
 const (
 	// mannersMemory is how long an instance goes on as if it were paced, or the host full, so that it changes its threads seldom.
@@ -40,14 +42,15 @@ type Manners struct {
 	home int
 	// claimedAt is when it last wanted a turn.
 	claimedAt int64
+	lateness  int64
 }
 
 // A Situation is what an instance knows whenever its loop has woken.
 type Situation struct {
 	Now int64
-	// Paced is its kernel's hint, and HasKeepers says that the chip has any.
-	Paced, HasKeepers bool
-	HostBusy          float64
+	// Paced and Serving are its kernel's hints, and HasKeepers says that the chip has any.
+	Paced, Serving, HasKeepers bool
+	Load                       Load
 	// Claims says that it wants a turn, and Turn is the core of its last.
 	Claims bool
 	Turn   int
@@ -62,24 +65,34 @@ type Conduct struct {
 
 // Decide returns the conduct from now on.
 func (m *Manners) Decide(s Situation) Conduct {
+	m.lateness = s.Load.Lateness
 	m.paced.update(s.Paced, s.Now)
 	m.isNicer = m.isNicer || s.Paced && s.HasKeepers && m.Switches.Use(tuning.NicerLoops)
-	if m.crowded.update(s.Paced && s.HostBusy >= fullHost && m.Switches.Use(tuning.BoundLoops), s.Now) {
+	if m.crowded.update(s.Paced && s.Load.Busy >= fullHost && m.Switches.Use(tuning.BoundLoops), s.Now) {
 		m.home = m.deal()
 	}
 	if s.Claims {
 		m.claimedAt = s.Now
 	}
+	if s.Serving && m.Switches.Use(tuning.ServingLoops) {
+		return Conduct{Nicer: m.isNicer}
+	}
 	return Conduct{m.paced.holds, m.isNicer, m.coresBeside(s.Turn, s.Now)}
 }
 
-// deal gives a host's cores out to its kernels in turn.
+// deal gives a host's cores out to its kernels in turn. Neighbours often have like loads, so they go to different neighbourhoods.
 func (m *Manners) deal() int {
 	before, all := m.Place()
 	if !m.crowded.holds || all < leastLoopsOnCore*m.Cores {
 		return Any
 	}
-	return 1 + before%m.Cores
+	var order []int
+	for place := range neighbourhood {
+		for core := 1 + place; core <= m.Cores; core += neighbourhood {
+			order = append(order, core)
+		}
+	}
+	return order[before%m.Cores]
 }
 
 // coresBeside is where the loop belongs, if its kernel's last turn was on a core.

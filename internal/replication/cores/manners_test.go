@@ -1,6 +1,10 @@
 package cores
 
-import "testing"
+import (
+	"testing"
+
+	"rookery/internal/machine"
+)
 
 func TestABoundLoopGoesWithItsTurn(t *testing.T) {
 	for _, c := range []struct {
@@ -14,6 +18,32 @@ func TestABoundLoopGoesWithItsTurn(t *testing.T) {
 		m := Manners{home: c.home}
 		if got := m.coresBeside(c.turn, c.since); got != c.want {
 			t.Errorf("%+v: the loop is on cores %v", c, got)
+		}
+	}
+}
+
+func TestNeighboursAreDealtApartAndAServingLoopGoesAnywhere(t *testing.T) {
+	seen := map[Range]bool{}
+	for kernel := range 8 {
+		m := Manners{Cores: 32, Place: func() (int, int) { return kernel, 256 }}
+		full := Situation{Paced: true, Load: Load{Busy: 1}}
+		seen[m.Decide(full).Cores] = true
+		full.Serving = true
+		if got := m.Decide(full); got.Cores != (Range{}) {
+			t.Errorf("kernel %d serves, and its conduct is %+v", kernel, got)
+		}
+	}
+	if len(seen) != 8 {
+		t.Errorf("the first eight kernels have the cores %v", seen)
+	}
+}
+
+func TestThreadsThatAreBehindOnAPunctualHostWithholdNoTurns(t *testing.T) {
+	for lateness, want := range map[int64]bool{crowdedLateness / 10: false, crowdedLateness: true} {
+		var m Manners
+		m.Decide(Situation{Load: Load{Lateness: lateness}})
+		if got := m.Claim(machine.Hints{Behind: true}).Behind; got != want {
+			t.Errorf("with timers %d ns late, the claim says behind: %t", lateness, got)
 		}
 	}
 }

@@ -9,6 +9,8 @@ const (
 	RationPart = 4
 	// mostRation is about what a kernel earns from one window to the next.
 	mostRation = mostSlack / RationPart
+	// mostOverdrawn is how much of what it has had beyond its part still counts later. So a short lack of cores makes no loop wait.
+	mostOverdrawn = 20 * millisecond
 )
 
 // A Ration is for how long a kernel may still compute before it is humble. Whatever it computes counts, so where
@@ -19,7 +21,7 @@ type Ration int64
 func (r *Ration) Earn(passed int64) { *r = Ration(min(int64(*r)+passed/RationPart, mostRation)) }
 
 // Spend takes in that it has computed.
-func (r *Ration) Spend(took int64) { *r = Ration(max(int64(*r)-took, -mostRation)) }
+func (r *Ration) Spend(took int64) { *r = Ration(max(int64(*r)-took, -mostOverdrawn)) }
 
 // GivesWay reports whether a computation beside paced work is humble now.
 func (r Ration) GivesWay(switches *tuning.Board) bool {

@@ -22,6 +22,8 @@ const (
 	// Between hosts a call takes milliseconds whatever the slack, so there a hurried kernel has none. Any other has farSlack, unless
 	// many kernels share a core. It then has slackPerKernel for each of those, or their windows would fill that core.
 	farSlack, slackPerKernel = 3 * millisecond, 1500 * microsecond
+	// A kernel that is Serving has servingSlack. Its windows have many inputs all the same.
+	servingSlack = 3 * millisecond
 	// busyPeriod is how often Load.Busy is read.
 	busyPeriod = second
 	// hurryTime is how long after an urgent batch the mail that it has overtaken may come.
@@ -45,11 +47,14 @@ func (l *Load) Follow(now int64, read func() float64) {
 	if now < l.readAt+busyPeriod {
 		return
 	}
-	l.Busy = read()
-	if now > l.readAt+2*busyPeriod { // that is of a time before this work began, which is at its dearest now
-		l.Busy = fullyBusy
+	// To read is dear on a large host, and late timers say as much. A reading from before this work began says nothing, and that is at its dearest now.
+	isStale := now > l.readAt+2*busyPeriod
+	l.Busy, l.readAt = fullyBusy, now
+	if l.Lateness < crowdedLateness*3/4 {
+		if busy := read(); !isStale {
+			l.Busy = busy
+		}
 	}
-	l.readAt = now
 }
 
 // NoteTimer takes how late one was.
@@ -67,8 +72,8 @@ func (l *Load) shortage() float64 {
 type Slack struct {
 	Load     *Load
 	Switches *tuning.Board
-	// Paced is the kernel's latest hint.
-	Paced bool
+	// These are the kernel's latest hints.
+	Paced, Serving bool
 	// hurriedUntil is how long it is hurried, unless a window with inputs comes first.
 	hurriedUntil int64
 }
@@ -112,6 +117,8 @@ func (s *Slack) Length(now int64) int64 {
 		return 0
 	case now < s.hurriedUntil:
 		return s.hurried()
+	case s.Serving && s.Switches.On(tuning.ServingLoops):
+		return servingSlack
 	case s.Load.ManyHosts:
 		return min(max(farSlack, int64(s.Load.KernelsPerCore)*slackPerKernel), s.usual())
 	}

@@ -18,7 +18,7 @@ func TestLoopsAreDealtOutEvenlyOnEachHost(t *testing.T) {
 		for id := range layout.Kernels {
 			if layout.HostOf(id) == 0 {
 				m := cores.Manners{Cores: 4, Place: func() (int, int) { return placeOnHost(layout, id) }}
-				m.Decide(cores.Situation{Paced: true, HostBusy: 1})
+				m.Decide(cores.Situation{Paced: true, Load: cores.Load{Busy: 1}})
 				got[m.Claim(machine.Hints{}).Home]++
 			}
 		}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"rookery/internal/machine"
 	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wire"
@@ -57,7 +59,7 @@ func (l *leader) addOutputs(g *ledger) {
 		if i == len(g.lines) {
 			g.lines = append(g.lines, ledgerLine{peer: c.Peer})
 		}
-		g.lines[i].sent, g.lines[i].queue, g.lines[i].made = c.Sent, c.Queue, c.Made
+		g.lines[i].sent, g.lines[i].queue, g.lines[i].made = c.Sent, slices.Clone(c.Queue), c.Made
 	}
 }
 

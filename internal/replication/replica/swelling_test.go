@@ -48,7 +48,7 @@ func TestChunksCountWhileTheirCheckpointIsSynced(t *testing.T) {
 	bytes, claim := v.chunkBytes(p), v.claim(p).Files
 	v.chain = &snapshot.Writer{File: sink{}, Change: p.chunks, Live: v.live, Heaps: v.heaps}
 	v.saving, p.chunks = &ledger{}, snapshot.ChunkChange{}
-	if v.finish(p); v.chunkBytes(p) != bytes || v.claim(p).Files != claim {
+	if v.noteTaken(p); v.chunkBytes(p) != bytes || v.claim(p).Files != claim {
 		t.Errorf("the chunks took %d bytes and now take %d; the claim was %d and is now %d", bytes, v.chunkBytes(p), claim, v.claim(p).Files)
 	}
 }

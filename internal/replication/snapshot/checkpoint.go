@@ -157,6 +157,7 @@ type Writer struct {
 	Chunks  []machine.Chunk
 	Change  ChunkChange
 	packing packing
+	stage   stage
 	// Writes is odd while one is under way. The leader may look at it at any time.
 	Writes atomic.Uint64
 	Err    error
@@ -175,16 +176,31 @@ func (w *Writer) write(data []byte) {
 func (w *Writer) Finish(v wire.Coded) { w.write(wire.AppendRecord(nil, v)) }
 
 // Save writes the machine's part of a checkpoint, just after it has applied the window at a position. The weight and the length are that window's.
+// If it has been given a Stage, it may leave the writing to WritePiece.
 func (w *Writer) Save(m machine.Machine, hold *Hold, window wire.Position, weight, length uint64) {
 	w.Tip.Position, w.Tip.Weight = window, weight
 	w.next, w.Live = manifest{length: length, blocks: make([]extent, 0, w.Count+w.Count/4)}, 0
 	w.saveBlocks(m)
-	w.Heaps = 0
+	w.Change = hold.Change
+	list, err := hold.save()
+	w.Chunks, w.Err = list, cmp.Or(w.Err, err)
+	if !w.IsStaged() {
+		w.conclude()
+	}
+}
+
+// conclude follows the last block.
+func (w *Writer) conclude() {
+	p := &w.packing
+	for _, e := range p.extents {
+		w.Live += e.size
+	}
+	w.next.blocks, w.packing, w.Heaps = append(w.next.blocks, p.extents...), packing{}, 0
 	for _, b := range w.heap {
 		w.Heaps += b.size
 	}
 	w.heap = w.heap[:0]
-	w.saveChunks(hold)
+	w.listChunks()
 	w.Tip.Manifest = w.Tip.Size
 	w.Finish(&w.next)
 	w.Tip.Ledger = w.Tip.Size
@@ -192,20 +208,23 @@ func (w *Writer) Save(m machine.Machine, hold *Hold, window wire.Position, weigh
 	w.next, w.Count = manifest{}, int64(len(w.next.blocks))
 }
 
-func (w *Writer) saveChunks(hold *Hold) {
-	w.Change, w.Tip.ChunkBytes, w.Tip.ChunkList = hold.Change, 0, w.Tip.Size
-	list, err := hold.save()
-	w.Chunks, w.Err = list, cmp.Or(w.Err, err)
-	for _, c := range list {
+func (w *Writer) listChunks() {
+	w.Tip.ChunkBytes, w.Tip.ChunkList = 0, w.Tip.Size
+	for _, c := range w.Chunks {
 		w.Tip.ChunkBytes += int64(c.Size)
 	}
-	if len(list) > 0 {
-		w.Finish((*chunkList)(&list))
+	if len(w.Chunks) > 0 {
+		w.Finish((*chunkList)(&w.Chunks))
 	}
 }
 
 // Root is part of machine.Saver, as are Put and Keep.
-func (w *Writer) Root(data []byte) { w.next.root = s2.Encode(nil, data) }
+func (w *Writer) Root(data []byte) {
+	w.stage.root = w.stage.copyOf(data)
+	if w.stage.root == nil {
+		w.next.root = s2.Encode(nil, data)
+	}
+}
 
 func (w *Writer) Keep(key uint64) {
 	e := w.Archive.find(key)

@@ -10,7 +10,7 @@ import (
 	"rookery/internal/parallel"
 )
 
-// The kernel stands still while it is saved. So the blocks of a large checkpoint go through a pipeline, in pieces: the machine
+// The kernel stands still while it is saved, unless that is staged (stage.go). So the blocks of a large checkpoint go through a pipeline, in pieces: the machine
 // goes on naming more, while packers compress some and one goroutine writes the rest.
 //
 // Invariant: pieces are written in the order in which they were put, so the chain does not depend on timing. While the
@@ -65,15 +65,11 @@ func (w *Writer) saveBlocks(m machine.Machine) {
 		p.filling.pack(w.Tip.Chain)
 	}()
 	w.writePiece(p.filling)
-	for _, e := range p.extents {
-		w.Live += e.size
-	}
-	w.next.blocks = append(w.next.blocks, p.extents...)
 	pieces.Put(p.filling)
 	for len(p.spare) > 0 {
 		pieces.Put(<-p.spare)
 	}
-	w.packing = packing{}
+	*p = packing{extents: p.extents}
 }
 
 func (p *packing) drain() {
@@ -87,6 +83,9 @@ func (p *packing) drain() {
 }
 
 func (w *Writer) Put(key uint64, data []byte) {
+	if w.IsStaged() && w.putOnStage(key, data) {
+		return
+	}
 	p := &w.packing
 	full := p.filling
 	if full.blocks = append(full.blocks, putBlock{key: key, data: data, last: w.Archive.find(key)}); len(full.blocks) < pieceBlocks {
