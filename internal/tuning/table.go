@@ -26,7 +26,6 @@ const (
 	StreamLoans                 // caps/readahead.go: a stream's bytes are lent to its reader
 	ReplyLoans                  // caps/reply.go: a reply is lent to the kernel that has just asked
 	Advances                    // caps/advance.go: a long stream is sent ahead of its reader
-	Lingering                   // caps/linger.go: a read from afar waits for more of a long stream
 	Lodging                     // caps/lodge.go: a file goes to the kernel that uses it most
 	FilesFollow                 // caps/follow.go: a file that one thread uses goes where that does
 	RoamingEpolls               // poll/roaming.go: a new epoll may move
@@ -86,7 +85,6 @@ var names = [count]string{
 	StreamLoans:      "stream-loans",
 	ReplyLoans:       "reply-loans",
 	Advances:         "advances",
-	Lingering:        "lingering",
 	Lodging:          "lodging",
 	FilesFollow:      "files-follow",
 	RoamingEpolls:    "roaming-epolls",

@@ -108,7 +108,6 @@ func (m readOfAdvance) Deliver(n *node.Node, _ node.ID) {
 	r := stream.ReadAhead()
 	if r.out.sent -= m.count; m.count > 0 {
 		stream.Skip(n, m.count)
-		r.linger.noteRead(m.count)
 	}
 	if !m.ended {
 		r.extendAdvance(n)

@@ -107,12 +107,8 @@ func (r *Read) take(t *node.Task, d *Description) ([]byte, error) {
 	if !flows || call.Nonblocking() || !flow.ReadAhead().Settled() {
 		return file.Read(t, call, r.Size)
 	}
-	linger := &flow.ReadAhead().linger
-	if err := linger.wait(t, len(flow.Front())); err != nil {
-		return nil, err
-	}
 	data, err := file.Read(t, call, r.Size)
-	if linger.noteRead(len(data)); r.Hold && len(data) > 0 && !d.Cap.Derived {
+	if r.Hold && len(data) > 0 && !d.Cap.Derived {
 		flow.ReadAhead().noteReader(d.Cap, t.From, r.Size)
 	}
 	return data, err

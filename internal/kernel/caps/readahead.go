@@ -51,7 +51,6 @@ type ReadAhead struct {
 
 	lent     int // bytes
 	out      outflow
-	linger   lingering
 	recalled bool
 	waiters  node.Queue
 }
@@ -134,7 +133,6 @@ func (r *ReadAhead) Wrote(n *node.Node, wasEmpty bool) {
 	}
 	r.answered, r.polled = false, false
 	r.extendAdvance(n)
-	r.linger.noteWrite(n)
 }
 
 // ReadyFor says that a poll through a capability is about to tell another kernel that there is something to read.
