@@ -24,11 +24,11 @@ func TestForksThatOnlyWakeAreSpreadAndThenStay(t *testing.T) {
 		}
 		return counts, moves
 	}
-	counts, moves := runFor(30 * time.Second)
-	if slices.Max(counts) > 200 {
+	counts, moves := runFor(10 * time.Second)
+	if len(counts) != kernels || slices.Max(counts) > 220 {
 		t.Errorf("the kernels have %v threads", counts)
 	}
-	if counts, later := runFor(10 * time.Second); later != moves {
+	if counts, later := runFor(4 * time.Second); later != moves {
 		t.Errorf("%d more moves followed, to %v", later-moves, counts)
 	}
 }

@@ -9,13 +9,14 @@ import (
 
 // A fork stays with its parent, and the balancer moves only those that use up slices. So thousands that each wake for a moment could
 // share one core for ever. A kernel on which many wait therefore asks another how many threads that has, and if they are far fewer, sends it
-// small processes as they run, until the two are nearer even. It reserves the room once, as for churn.go.
+// small processes as they wake, until the two are nearer even. It reserves the room once, as for churn.go.
 
 func init() { codec.Register((*canvassing)(nil), askPopulation{}, population{}) }
 
 const (
-	// It asks when manyWaiting want its core: again at once if that was of use, and otherwise ever more seldom.
-	manyWaiting                   = 32
+	// The signs that a kernel is overrun are that manyWaiting want its core, that it has manyResidents, and that timers pace it.
+	manyWaiting, manyResidents = 32, 256
+	// It then asks again at once if that was of use, and otherwise ever more seldom.
 	leastAskingGap, mostAskingGap = 10 * node.Millisecond, 2 * node.Second
 	// mostDispersed bounds the bytes of each process, and mostAtOnce how many go to one kernel.
 	mostDispersed, mostAtOnce = 1 << 20, 256
@@ -29,22 +30,27 @@ type dispersal struct {
 	asking    bool
 }
 
-// Disperse is called between a running thread's calls.
-func (s *Scheduler) Disperse(t *proc.Thread) {
+// disperse is called when a thread wakes.
+func (s *Scheduler) disperse(t *proc.Thread) {
 	n, d := s.node, &s.dispersal
 	if d.left > 0 && n.Now() < d.room.Given+reservationTime/2 {
 		s.sendAway(t)
-	} else if s.table.Queue.Len() >= manyWaiting && !d.asking && n.Now() >= d.next && n.Kernels() > 1 && n.Switches.On(tuning.Dispersal) {
+	} else if n.Now() >= d.next && !d.asking && s.isOverrun() && n.Kernels() > 1 && n.Switches.On(tuning.Dispersal) {
 		d.asking, d.left = true, 0
 		other := (int(n.ID) + 1 + int(n.Random()%uint64(n.Kernels()-1))) % n.Kernels()
 		n.Spawn(&canvassing{other: node.ID(other), deadline: n.Now() + reservationTime})
 	}
 }
 
+// isOverrun takes two signs of three. One alone may be a start that the other kernels have yet to make too.
+func (s *Scheduler) isOverrun() bool {
+	waits, isLarge := s.table.Queue.Len() >= manyWaiting, s.table.Population() >= manyResidents
+	return waits && isLarge || (waits || isLarge) && s.isPaced()
+}
+
 func (s *Scheduler) sendAway(t *proc.Thread) {
 	d, p := &s.dispersal, t.Process
-	// One that computes is the balancer's.
-	if !free(t) || !s.table.Queue.IsInteractive(t) || t.Ticks == t.Plans.Arrived || !p.Solitary() || p.Files.Span() > manyDescriptors {
+	if !free(t) || t.Ticks == t.Plans.Arrived || !p.Solitary() || p.Files.Span() > manyDescriptors {
 		return
 	}
 	if size := p.Space.Resident(); size <= mostDispersed && p.Movable() && !p.PaysToMoveWhole() && s.sendTo(&d.room, t, size) {

@@ -10,7 +10,7 @@ int main(int argc, char **argv) {
         for (;;) close(-1);
     if (strcmp(argv[1], "sleepers") == 0) {
         for (int i = 0; i < 9; i++) fork();
-        for (;;) sleep(1);
+        for (;;) usleep(200000);
     }
     for (volatile long i = 0;; i++) {}
 }

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -45,5 +46,36 @@ func TestAStagedCheckpointHasThePagesAsTheyWere(t *testing.T) {
 			}
 			copy(all, then)
 		}
+	}
+}
+
+// BenchmarkStandstill is how long a machine stands still to save 16 MiB of pointers and small numbers, of which half have changed.
+func BenchmarkStandstill(b *testing.B) {
+	for _, name := range []string{"plain", "staged"} {
+		b.Run(name, func(b *testing.B) {
+			file, err := os.Create(b.TempDir() + "/chain")
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer file.Close()
+			w, all := &Writer{File: hostFile{file}, Archive: NewArchive(hostFile{file})}, make([]byte, 16<<20)
+			m := &pages{data: slices.Collect(slices.Chunk(all, pageSize)), kept: make([]bool, len(all)/pageSize)}
+			for b.Loop() {
+				b.StopTimer()
+				for word := range slices.Chunk(all[:len(all)/2], 8) {
+					binary.LittleEndian.PutUint64(word, [...]uint64{0, rand.Uint64N(256), 0x3fff000000 + rand.Uint64N(1<<21)*8}[rand.IntN(3)])
+				}
+				b.StartTimer()
+				if name == "staged" {
+					w.Stage(64 << 20)
+				}
+				w.Save(m, new(Hold), wire.Position{}, 0, 0)
+				b.StopTimer()
+				for w.IsStaged() {
+					w.WritePiece()
+				}
+				b.StartTimer()
+			}
+		})
 	}
 }
