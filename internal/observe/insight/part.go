@@ -1,11 +1,10 @@
 package insight
 
 import (
-	"cmp"
 	"slices"
-	"sync"
 
 	"rookery/internal/control/chip/config"
+	"rookery/internal/parallel"
 )
 
 // A part is the steps that have been written since the last was played. There is no barrier between parts: each thread goes
@@ -37,6 +36,9 @@ func (s *script) takePart(last bool) *part {
 		}
 		for i := range t.settled(last) {
 			step := &t.steps[i]
+			if t.inPhases {
+				step.trustBarriers()
+			}
 			p.count(&t.progress)
 			p.count(step.counts)
 			s.noteDoubt(step)
@@ -95,13 +97,18 @@ type playing struct {
 	flipped   doubts
 }
 
+// billed is the playing that gives the modelled time.
+var billed = playing{byModel, 0}
+
+// usualPlayings are those that a sound job needs.
+var usualPlayings = []playing{{asRun, 0}, billed, {byModel, leastTime}, {byModel, doubtUnseen | doubtMemory}, {byModel, doubtRelay}, {byModel, doubtUnseen}}
+
 // playings are all that the report may need.
 var playings = func() []playing {
-	all := []playing{{asRun, 0}, {byModel, 0}, {byModel, leastTime}, {byModel, doubtUnseen | doubtMemory}, {byModel, doubtRelay}}
+	all := slices.Clone(usualPlayings)
 	for bit := range explanations {
-		all = append(all, playing{byModel, 1 << bit})
 		if one := doubts(1) << bit; one != doubtUnseen {
-			all = append(all, playing{byModel, leastTime &^ one})
+			all = append(all, playing{byModel, one}, playing{byModel, leastTime &^ one})
 		}
 		if one := doubts(1) << bit; one != doubtUnseen && one != doubtSleeps { // for a job that turns out to have few sleeps
 			all = append(all, playing{byModel, leastTime &^ one &^ doubtSleeps})
@@ -114,6 +121,7 @@ var playings = func() []playing {
 type stage struct {
 	chip  config.Description
 	usage *usage
+	timer *timer
 	ends  []ending
 }
 
@@ -121,10 +129,11 @@ type stage struct {
 type ending struct {
 	time  float64
 	cores []float64
+	path  *chain // that leads to that step, in the playing that is billed
 }
 
-func newStage(d config.Description, u *usage) *stage {
-	return &stage{chip: d, usage: u, ends: make([]ending, len(playings))}
+func newStage(d config.Description, u *usage, t *timer) *stage {
+	return &stage{chip: d, usage: u, timer: t, ends: make([]ending, len(playings))}
 }
 
 // alike returns the first of the playings that differs from how only in doubts that no step has had.
@@ -134,20 +143,26 @@ func (p *part) alike(how playing) int {
 	})
 }
 
-// playAll is for a part that is not the last, when it is not known which playings will be asked for.
-func (s *stage) playAll(p *part) error {
-	players, failures := make([]*player, len(playings)), make([]error, len(playings))
-	var all sync.WaitGroup
-	for i, how := range playings {
-		if p.alike(how) == i {
-			all.Go(func() {
-				defer contain(&failures[i])
-				players[i] = s.play(p, i)
-			})
+// playSome plays a part in some ways side by side. Each result has the index of the first playing that is alike.
+func (s *stage) playSome(p *part, ways []playing) ([]*player, error) {
+	var distinct []int
+	for _, how := range ways {
+		if i := p.alike(how); !slices.Contains(distinct, i) {
+			distinct = append(distinct, i)
 		}
 	}
-	all.Wait()
-	if err := cmp.Or(failures...); err != nil {
+	players := make([]*player, len(playings))
+	return players, parallel.Each(len(distinct), len(distinct), func(i int) (err error) {
+		defer contain(&err)
+		players[distinct[i]] = s.play(p, distinct[i])
+		return nil
+	})
+}
+
+// playAll is for a part that is not the last, when it is not known which playings will be asked for.
+func (s *stage) playAll(p *part) error {
+	players, err := s.playSome(p, playings)
+	if err != nil {
 		return err
 	}
 	for _, t := range p.tallies {
@@ -159,21 +174,24 @@ func (s *stage) playAll(p *part) error {
 		played := players[p.alike(how)]
 		s.ends[i] = played.ending
 		for _, t := range p.tallies {
-			t.at[i] = max(t.at[i], played.counters[t.index].at)
+			c := played.counters[t.index]
+			if t.at[i] = max(t.at[i], c.at); how == billed && t.at[i] == c.at {
+				t.path = c.path
+			}
 		}
 	}
 	p.forget()
 	return nil
 }
 
-// playLast returns a function that gives the job's time in one of the playings.
-func (s *stage) playLast(p *part) func(playing) float64 {
-	times := map[int]float64{}
-	return func(how playing) float64 {
+// playLast returns a function that gives the job's end in one of the playings.
+func (s *stage) playLast(p *part) (func(playing) ending, error) {
+	players, err := s.playSome(p, usualPlayings)
+	return func(how playing) ending {
 		i := p.alike(how)
-		if _, known := times[i]; !known {
-			times[i] = s.play(p, i).ending.time
+		if players[i] == nil {
+			players[i] = s.play(p, i)
 		}
-		return times[i]
-	}
+		return players[i].ending
+	}, err
 }
