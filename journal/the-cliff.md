@@ -34,7 +34,7 @@ Unless a table says otherwise, runs are of 256 kernels on 32 virtual EPYC cores,
 | An instance whose timers are late does not read `/proc/stat` | That was 0.15 of a core |
 | A kernel with far more processes than another sends it some as they wake | In the simulator, 512 sleepers that were forked on one of four kernels had all stayed there |
 
-@RESULT@
+**None of these has been timed on a calm host at full size.** On five busy cores, turns that had fallen to the floor were all back within two seconds of the other load's end.
 
 ## What gained nothing
 | | result |
