@@ -26,7 +26,6 @@ const (
 	StreamLoans                 // caps/readahead.go: a stream's bytes are lent to its reader
 	ReplyLoans                  // caps/reply.go: a reply is lent to the kernel that has just asked
 	Advances                    // caps/advance.go: a long stream is sent ahead of its reader
-	Lingering                   // caps/linger.go: a read from afar waits for more of a long stream
 	Lodging                     // caps/lodge.go: a file goes to the kernel that uses it most
 	FilesFollow                 // caps/follow.go: a file that one thread uses goes where that does
 	RoamingEpolls               // poll/roaming.go: a new epoll may move
@@ -38,6 +37,8 @@ const (
 	Announcements               // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
+	Dispersal                   // sched/disperse.go: a kernel with far more processes than another sends it some
+	Serving                     // sched/service.go: a kernel that many depend on keeps new programs away
 
 	// Commits between hosts.
 	SyncsBeside      // replica/barrier.go: a keeper syncs beside its loop
@@ -53,12 +54,14 @@ const (
 	BoundTurns       // binding.go: a turn has a core of its own
 	Rushing          // replays.go: a replay takes a higher priority
 	BoundLoops       // manners.go: on a full host a paced loop keeps to a few cores
+	ServingLoops     // manners.go: but that of a kernel that many depend on may use any
 	LoopsFollowTurns // manners.go: such a loop goes to its turn's core
 	NicerLoops       // manners.go: a paced instance gives way to the keepers
 	Slack            // slack.go: a paced kernel lets its timers and mail gather
 	Hurrying         // slack.go: urgent mail ends that
 	Gaps             // pace.go: a kernel that hears from many sides leaves a gap between its windows
 	QuietChores      // replica/tracker.go: a paced kernel's second backup is sent its entries as mail
+	Pieces           // snapshot/stage.go: a checkpoint is written in pieces, while its kernel goes on
 	Humility         // ration.go: a computation gives way to paced work
 	Ration           // ration.go: but not for a part of the time
 	ShortSlices      // replica/engine.go: a kernel whose pages others ask for looks at its mail more often
@@ -89,7 +92,6 @@ var names = [count]string{
 	StreamLoans:      "stream-loans",
 	ReplyLoans:       "reply-loans",
 	Advances:         "advances",
-	Lingering:        "lingering",
 	Lodging:          "lodging",
 	FilesFollow:      "files-follow",
 	RoamingEpolls:    "roaming-epolls",
@@ -104,6 +106,8 @@ var names = [count]string{
 	SyncsBeside:      "syncs-beside",
 	OverlappingSyncs: "overlapping-syncs",
 	OwnCopies:        "own-copies",
+	Dispersal:        "dispersal",
+	Serving:          "serving",
 	Turns:            "turns",
 	OldestFirst:      "oldest-first",
 	FreshFirst:       "fresh-first",
@@ -111,12 +115,14 @@ var names = [count]string{
 	BoundTurns:       "bound-turns",
 	Rushing:          "rushing",
 	BoundLoops:       "bound-loops",
+	ServingLoops:     "serving-loops",
 	LoopsFollowTurns: "loops-follow-turns",
 	NicerLoops:       "nicer-loops",
 	Slack:            "slack",
 	Hurrying:         "hurrying",
 	Gaps:             "gaps",
 	QuietChores:      "quiet-chores",
+	Pieces:           "pieces",
 	Humility:         "humility",
 	Ration:           "ration",
 	ShortSlices:      "short-slices",
