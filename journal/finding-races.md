@@ -22,7 +22,7 @@ Turns are paid from a leaky bucket: they begin below 32 instructions and double 
 - New threads are not held in the nursery. With two short threads, the first would end before the second began.
 - `run` and `exec` do not jostle, so builds and the typical day pay two tests of a flag for each run of the core.
 
-These were counted before the guests had a barrier at their start, which can only help.
+These were counted before the guests had a barrier at their start. With it, qemu-user finds far more, and the manual has those figures.
 
 | runs of 20 that found it | qemu-user 7.2 | before | now | `--chaos` | and `rvwmo` |
 |---|---|---|---|---|---|
@@ -33,6 +33,8 @@ These were counted before the guests had a barrier at their start, which can onl
 | increment, 100 | 0 | 0 | 1 | 5 | |
 | Peterson, 10,000 | 3 | 0 | | 0 | 20 |
 | Peterson, 100 | 0 | 0 | | | 15 |
+
+A guest in the manner of GCC's `c11-atomic-exec-4.c`, with `lr`, `sc` and `amoadd` made plain, failed 10 of 10 by default and with seeds, and never when left whole. GCC's own file was not run.
 
 ## One seed, one run
 | option | verdict |
@@ -72,6 +74,6 @@ That found two hangs, both mended: a tracee that stops within `clone` passed for
     rookery up --state chip --kernels 16 --durability crash
     ROOKERY_STATE=chip journal/experiments/litmus/compare.py rookery path/to/litmus-tests-riscv work
 
-Of 6,833 tests, in 400 rounds each, none gave a forbidden state. 51,870 of 76,656 allowed states appeared, and all of them in 2,894 tests. SB, MP, S, R and 2+2W show their weak states, and LB does not.
+Of 6,833 tests, in 400 rounds each, none gave a forbidden state. 54,339 of 76,656 allowed states appeared, and all of them in 2,963 tests. It was 51,870 before an SC could fail for no reason. 39 tests need more than the script can do. SB, MP, S, R and 2+2W show their weak states, and LB does not.
 `PPOCA` is left out: its verdict is of another version, in which a load of the hart's own store can give 0. The mixed-size tests have no verdicts of herd's, and were not run.
 `lw.aq` and `sw.rl` are run as atomic operations, which order more. The states that never appear need load buffering, or an atomic operation out of order, or are too rare for 400 rounds.
