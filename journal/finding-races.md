@@ -47,7 +47,7 @@ A guest in the manner of GCC's `c11-atomic-exec-4.c`, with `lr`, `sc` and `amoad
   A wait that says nothing is given 20 s, and then the user is told.
 - **Clocks.** Deadlines are compared in ten places, some on other kernels. None was changed: the call is given no deadline, the director interrupts it at the job's time, and it begins again with one that has passed. Timers and timerfds read the job's timeline.
   Sleeps take real time while all sleep, or a wait for the network would time out at once.
-- **Files' times** were first left real, so a right test found its new file six years old, and was told how to repeat that. `stat` now maps a time within the job to the job's clock at that call.
+- **Files' times** were first left real, so a right test found its new file six years old, and was told how to repeat that. `stat` now maps a time within the job to the job's clock at that call, and `utimensat` maps it back, or `cp -p` would date a file of the host's in 2033.
 - **Restarts** for the kernel's own reasons would count the `ecall` twice, so the call begins again without it.
 - **gdb.** A halt interrupts calls, and a futex's sleeper would lose its place, so under a seed it does not. gdb steps one thread by a breakpoint at the next instruction, so that is taken before a turn ends.
 - **No dice are thrown while one thread can run,** and the clock is rounded up at the first `clone`. So a longer path or another variable changes nothing. For the same reason such a job gets no terminal: glibc would buffer its output otherwise.

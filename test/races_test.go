@@ -98,3 +98,11 @@ func TestBadSeedsAndModelsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASeededJobDatesTheHostsFilesByTheHostsClock(t *testing.T) {
+	t.Parallel()
+	script := `$Q -chaos 1 $P/static system 'echo >a; cp -p a copy; now=$(date +%s.%N); touch -d @$now set; touch -d @${now%.*} whole
+		[ $(stat -c %.9Y set) = $now ] && stat -c %Y copy whole | cut -c1-7'
+		find . -type f -newermt '1 hour'`
+	expect(t, "what it printed", emulate(t, up(t, 3), "rookery-riscv64", script), "2000000\n2000000\n0\n")
+}

@@ -31,7 +31,7 @@ func (m *dateMap) note(n *node.Node, shown int64) {
 	if shown < last.shown+dateGrain {
 		return
 	}
-	if len(*m) == mostDatePairs {
+	if len(*m) >= mostDatePairs {
 		for i := range mostDatePairs / 4 {
 			(*m)[i] = (*m)[2*i]
 		}
@@ -57,4 +57,27 @@ func (t *Thread) ShowStat(st *abi.Stat) {
 		dates, n := t.Role.director.dates, t.Task.Node
 		st.Atime, st.Mtime, st.Ctime = dates.show(n, st.Atime), dates.show(n, st.Mtime), dates.show(n, st.Ctime)
 	}
+}
+
+// TakeFileTime undoes that for a time that the thread gives a file, or `cp -p` would date one on the host years ahead.
+// The file then shows just that time.
+func (t *Thread) TakeFileTime(given abi.Timespec) abi.Timespec {
+	if t.Role == nil || !given.Valid() { // as UTIME_NOW is not
+		return given
+	}
+	m, shown := &t.Role.director.dates, given.Nanoseconds()
+	if shown < (*m)[0].shown-node.Second || shown > t.Show(node.Realtime) { // an archive keeps only whole seconds
+		return given
+	}
+	at, known := slices.BinarySearchFunc(*m, shown, func(p datePair, shown int64) int { return cmp.Compare(p.shown, shown) })
+	switch {
+	case known:
+	case at == len(*m):
+		*m = append(*m, datePair{max(t.Task.Node.ChangeTime(), (*m)[at-1].real+1), shown})
+	case len(*m) >= 2*mostDatePairs || at > 0 && (*m)[at-1].real+1 == (*m)[at].real:
+		return given
+	default:
+		*m = slices.Insert(*m, at, datePair{(*m)[at].real - 1, shown})
+	}
+	return abi.NewTimespec((*m)[at].real)
 }

@@ -103,7 +103,7 @@ func sysUtimensat(c *Call) (uint64, error) {
 				return 0, err
 			}
 		}
-		s.loaded = true
+		s.loaded, s.times = true, [2]abi.Timespec{c.Thread.TakeFileTime(s.times[0]), c.Thread.TakeFileTime(s.times[1])}
 	}
 	for _, time := range s.times {
 		if uint64(time.Nsec) >= 1e9 && time.Nsec != abi.UTIME_NOW && time.Nsec != abi.UTIME_OMIT {
