@@ -45,6 +45,10 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [a-cheaper-day.md](a-cheaper-day.md): loops on four cores and a ration for builds; prefetching and other tries that gained nothing.
 - [stalls-in-the-day.md](stalls-in-the-day.md): where a take-over's time and an instance's memory go in `workday`.
 - [oldest-first.md](oldest-first.md): the order of a build's compilers, `/tmp`'s round trips, and where a build's CPU goes.
+- [switches.md](switches.md): a switch and a counter for each short cut, and what each is worth.
+- [shares.md](shares.md): no job ruins another: effort, fork bombs, and the gate before a detached job.
+- [the-cliff.md](the-cliff.md): the day's second state, restraint, checkpoints in pieces, and kernels that serve.
+- [halving-a-change.md](halving-a-change.md): where a change's 9 µs go, streaks of quick calls, and why it was not halved.
 
 ## Many hosts, and their clocks
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
@@ -63,6 +67,10 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [hop-between-hosts.md](hop-between-hosts.md): mail through several keepers side by side, an idle host's cost, and 16 real hosts.
 - [one-gateway.md](one-gateway.md): why 16 hosts give so few more builds than 4, three changes that did not help, and a design.
 - [waves.md](waves.md): why builds on 16 hosts went in waves.
+- [draining.md](draining.md): where new jobs wait during an upgrade.
+- [trips-on-real-machines.md](trips-on-real-machines.md): how much of a trip is the network, on five machines.
+- [syncs-beside-the-loop.md](syncs-beside-the-loop.md): keepers' overlapping syncs, and fans after the loss of a host.
+- [provisional-entries.md](provisional-entries.md): a commit rule that would halve the trip: modelled, and not built.
 
 ## The core
 - [emulating-the-core.md](emulating-the-core.md): emulating RISC-V, against running guests natively.
@@ -128,6 +136,9 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [the-queue.md](the-queue.md): jobs that wait for cores and memory, and going on without a blocked kernel.
 - [habits.md](habits.md): asking together for the pages that a thread regains in every round.
 - [rounds.md](rounds.md): rounds, barriers and pipelines of threads, and what is left of linkers' overhead.
+- [a-jobs-silence.md](a-jobs-silence.md): a write to an open file waits for earlier output, under a grant that a print recalls.
+- [opens-that-send-nothing.md](opens-that-send-nothing.md): retained descriptors, late closes and looking ahead in folders.
+- [finding-races.md](finding-races.md): short turns, the director that makes a seed one run, and the weak memory model.
 
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.
@@ -171,6 +182,11 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [descriptor-budget.md](descriptor-budget.md): one budget for a server's descriptors.
 - [one-server-for-an-account.md](one-server-for-an-account.md): what one journal for an account still takes.
 - [asking-the-host.md](asking-the-host.md): streams wait where the chip had guessed, and what exact reads of stdin would cost.
+- [harnesses.md](harnesses.md): the host's programs, chroots and CPU time under `riscv64`.
+- [modelled-cores.md](modelled-cores.md): cycles come from samples that fit any core; the errors against two boards and gem5.
+- [modelled-fabric.md](modelled-fabric.md): each call's real messages are played on a network; barriers; the critical path.
+- [records.md](records.md): a record is what the client was told, and what playing one costs.
+- [a-million-files.md](a-million-files.md): the export's proxy goes to the files.
 
 ## Knowing that it works
 - [known-limits-and-leads.md](known-limits-and-leads.md): what has become of each limit and suspicion that was listed at 0b1bbdee.

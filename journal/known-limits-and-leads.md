@@ -226,3 +226,9 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 | Terminals: under `rookery riscv64`, Ctrl-Z suspends nothing, and `/dev/tty` fails if stdin is redirected | Seen, also in 0.2.0. Not tried |
 | Memory: forks that only read, and that the chip moves, can get a job killed under `--memory` | Seen at 1ab65d8f, also in 0.2.0. Not tried |
 | Hosts: in one overloaded run on five, recovery took 84 s | A lighter run passed |
+
+## Left by the work for speed in 0.4.0
+- Queued jobs that have a client still start, and hold their compilers' memory. Beside a fork bomb a small build takes 1.9 to 3 times its time beside a job that computes ([shares](shares.md)).
+- With half of the host's time stolen the day still collapses, and its first seconds have its longest waits ([the cliff](the-cliff.md)).
+- `wait4` sorts all tracees at each call, so `TestEndedTraceesCountAgainstTheirTracer` takes 226 s of CPU.
+- The rows of [the second tester's table](trying-to-break-0.4.md#after-77dde77d) that say "Open".

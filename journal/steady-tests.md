@@ -61,11 +61,13 @@ Each was `.ci/run` in a fresh clone, as root on 32 cores. Other work shared the 
 | 7c44d4ca | 24 minutes | 17,519 passed, 2 failed. Two tests of salvage relied on the fetch of a whole folder, which had been deleted. Their jobs now read the file, and the checks are the same. Hunted: 0 of 6 and 0 of 12 runs failed. A first repair waited with `logs -f` for a job that never ends, and failed 6 of 6 |
 | bbb133d4 | 25 minutes | 17,542 passed, 0 failed, 138 skipped |
 | 77dde77d | 25 minutes; and 24 on another machine | 17,546 passed, 0 failed, 139 skipped; and passed |
+| d3799951, at `nice 15` beside a load of 200, and stopped after 47 minutes | | 17,177 passed. 2 failed: [a race of the drain](draining.md), and `TestTheEmulatorsToolsAndEnds`, which a change had broken. Both are mended |
 
 No whole run has been made on two cores without root.
 
 `TestAHeapIsNotTakenForSwollenFiles` got ENOSPC in 6 of 35 runs with stalls. [Three causes](bugs/dj1-overwrite-is-refused-after-a-pause.md) are mended, and it has since passed 72 of 72.
 
+`TestAHeldUpClientSaysWhyAndCanBeLeft` hung in 1 of 8 runs with stalls, by the hunt's fault. A stall changed the state that Linux shows for a stopped instance, so the client called that silent and not paused. A hunt now leaves stopped processes alone.
+
 ## What is left
-- **`TestAHeldUpClientSaysWhyAndCanBeLeft`** had used 8 s of CPU in 191 s with stalls, when its hunt was stopped. Both clients still ran. It waits for the words "are paused", and a stall changes the state that Linux shows for a stopped process, so the hunt may be to blame. That was not checked.
 - **The stand-in** of run 2.
