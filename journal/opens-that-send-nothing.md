@@ -50,7 +50,8 @@ Whole commands on 8 kernels with `power`, on four cores of a host with a load of
 | `git status`, 12,800 names | 2.3 (2,529) | 2.0 (969) | 0.67 (119) | 0.26 in the second run, 2.9 (7,800) in the third |
 
 Fresh neighbours alone took a first `cat` of 1,000 small files from 3,738 commits to 908, and from 4.8 s to 4.2. Before them, 20,000 files took 41 s.
-`tar x` of the 1,720 names took 5.7 s against 0.5 to 0.8 in a volume, and `rm -r` 3.4 s against 0.1 to 0.4. Those two were not timed afterwards, and nothing was on several hosts.
+`tar x` of the 1,720 names took 5.7 s against 0.5 to 0.8 in a volume, and `rm -r` 3.4 s against 0.1 to 0.4. Nothing was timed on several hosts.
+Side by side with all the changes and none, at a load of 250: `tar x` took 14.1, 8.8 and 9.3 s against 8.8, 8.9 and 8.8; `rm -r` 9.3 s against 8.1, once; and that `cat` of 1,000 files 2.9 s (1,178 commits) against 5.7 (4,764), once.
 
 ## What it costs
 An open no longer brings the chip up to date. So it can get a file that the host has replaced within the delay of a report, as a `stat` could before. Line 5 of the contract allows that.
