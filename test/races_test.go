@@ -40,7 +40,7 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 	t.Run("by the variable, on each kernel", func(t *testing.T) {
 		for _, via := range []string{"0", "1", "2"} {
 			cmd := medley("--via", via)
-			cmd.Env = append(cmd.Environ(), "ROOKERY_CHAOS=7")
+			cmd.Env = append(cmd.Environ(), "ROOKERY_CHAOS=0x7")
 			same(t, run(t, cmd))
 		}
 	})
@@ -97,4 +97,12 @@ func TestBadSeedsAndModelsAreRefused(t *testing.T) {
 			t.Errorf("%s printed %q, and not %q", command, got, want)
 		}
 	}
+}
+
+func TestASeededJobDatesTheHostsFilesByTheHostsClock(t *testing.T) {
+	t.Parallel()
+	script := `$Q -chaos 1 $P/static system 'echo >a; cp -p a copy; now=$(date +%s.%N); touch -d @$now set; touch -d @${now%.*} whole
+		[ $(stat -c %.9Y set) = $now ] && stat -c %Y copy whole | cut -c1-7'
+		find . -type f -newermt '1 hour'`
+	expect(t, "what it printed", emulate(t, up(t, 3), "rookery-riscv64", script), "2000000\n2000000\n0\n")
 }
