@@ -35,7 +35,13 @@ type footprints struct {
 
 type watchedPage struct {
 	event.PageUse
-	lastUsed, lastWritten uint64 // the numbers of those windows, from 1
+	firstUsed, lastUsed, lastWritten uint64 // the numbers of those windows, from 1
+}
+
+// wasPassed reports whether the thread stayed on the page for a while in one burst, and used it in no other. It then goes through
+// its data, and would have been found on another page at any other time. Hand-offs count what that costs.
+func (p *watchedPage) wasPassed() bool {
+	return p.Used > 2 && (p.firstUsed-1)/windowsInBurst == (p.lastUsed-1)/windowsInBurst
 }
 
 const (
@@ -69,7 +75,7 @@ func (f *footprints) note(page event.Page, addr uint64, access riscv.Access) {
 			f.index = map[event.Page]int{}
 		}
 		i = len(f.pages)
-		f.index[page], f.pages = i, append(f.pages, watchedPage{PageUse: event.PageUse{Page: page, Address: addr}})
+		f.index[page], f.pages = i, append(f.pages, watchedPage{PageUse: event.PageUse{Page: page, Address: addr}, firstUsed: f.windows})
 	}
 	p := &f.pages[i]
 	if p.lastUsed != f.windows {
@@ -133,7 +139,7 @@ func (f *footprints) finish(ticks uint64) {
 		footprint.Instructions += ticks - f.began
 	}
 	for _, p := range f.pages {
-		if p.Used > 0 {
+		if p.Used > 0 && (footprint.Windows < windowsInBurst*burstsInFootprint || !p.wasPassed()) {
 			footprint.Pages = append(footprint.Pages, p.PageUse)
 		}
 	}
