@@ -54,7 +54,9 @@ A stencil was unsound in every run. Three things were wrong, and about 70% of it
 - The test for waits through memory ran each short phase twice over. Threads that work between barriers are now spared it. **That is a loss:** a wait for a flag inside a phase, which the host never had to make, is no longer marked.
 
 A thread that lost its core in the middle of a poll was at first not told of, which left 10% of the time doubted. It now tells when it gets the core back.
-With free pages and threads, 64 threads on 2,050 by 2,050 points take 6.32 ms, for 6.10 by arithmetic. With the default costs they take 10.9 ms, of which the pages are a rough estimate: one burst in a row at a boundary counts for a whole stretch.
+With free pages and threads, 64 threads on 2,050 by 2,050 points take 6.32 ms, for 6.10 by arithmetic. With the default costs they take 9.0 ms.
+That was 10.9 at first, and unmarked. A burst that met a row at a boundary counted for a whole stretch, so two neighbours seemed to fight over its page, and each sweep waited for the unluckiest of 64.
+A footprint now leaves out a page on which a thread stayed in one burst only, and hand-offs alone charge for it. Twenty sweeps on Corvid's mix went from 21.5 to 17.5 ms, and their sweeps are now alike.
 
 ## The critical path
 Each actor carries a chain of what has led to it, and takes over that of whoever wakes it. A backward walk at the end would have needed every step, and long jobs are played in parts. A chain of 256 stretches is folded into sums.
