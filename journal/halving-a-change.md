@@ -34,7 +34,7 @@ The same local calls take about 1.2 µs when the caches are hot. **So the result
 | **A streak of quick calls** is served in one loop, which looks once at what only a task can change. The registers stay in the core ([quick.go](../internal/kernel/quick.go), [stint.go](../internal/riscv/stint.go)) | 0.13 to 0.2 µs a change | `BenchmarkBursts/hot`: 2.80, 4.99, 4.33 s for 3.06, 5.66, 5.02 |
 | **A paced leader sends its second backup the entries as mail.** Raft's own append had woken a keeper five times a second, and the answer the leader | about 2%, within the noise | pairs, `--without quiet-chores`: 10.8, 10.2, 10.6 µs for 10.7, 10.6, 10.9 |
 | **A file that moves leaves its last zeros behind.** Eight bytes of a memfd had gone as a page | 8 KB of the 46 that a move allocates | `BenchmarkMoves`: 16.1 s for 17.5, with the streak |
-| **No `fstat` before a write that comes within 20 ms of the last.** It was 10, and a full host's slack is 13 | 0.2% | its part of a profile. Another program's write between two such is now left to the scrub, as for any busy log |
+| **Taken out again: no `fstat` before a write that comes within 20 ms of the last.** It was 10, and a full host's slack is 13 | 0.2% | its part of a profile. Another program's write between two such was left to the scrub, which is too much for that gain |
 | Sockets are read by `recvfrom`, which skips the layer of files | not seen | |
 | all | 3.5% | pairs: 9.9, 10.2, 11.0 µs for 10.2, 10.9, 11.1 |
 
