@@ -64,7 +64,7 @@ Four of the fixes had each made something worse, and the first cure of one gave 
 | `ls -l` waits while another job's client is stopped, if that prints to a file there. `jobs` shows no wait | not tried | The manual has the wait |
 | `riscv64` ignored a drain, so 167 tests failed with 125 during an upgrade | no drain | Mended: it waits as `exec` does |
 | Under a seed, new files had the real date and the clock had 2033, so a right test failed | no seeds | Mended. But `cp -p` of such a file then dates its copy 2033 on the host |
-| A program of the host's that a guest starts has pipes for its files. So it succeeds with `>/dev/full`, and its appends by name overtake those by its stdout. It does not inherit ignored signals | refused | The first is mended, which was not tried again. The others are limits |
+| A program of the host's that a guest starts has pipes for its files. So it succeeds with `>/dev/full`, and its appends by name overtake those by its stdout. It does not inherit ignored signals | refused | The first is mended. The others are limits |
 | The host and a job write different bytes of one file without rest, and the server is killed: status 125, and up to six needless copies | also | Open. Nothing is lost |
 | Writing and reading in turn a file that the host keeps writing takes about 15 ms a round | 0.03 ms | Open. It is a cost of [ai7](bugs/ai7-open-files-show-appends-out-of-order.md) |
 | For a user who is not root, `mv` of a read-only directory that the job has made, to another parent, gives `EACCES` | also | Open |
@@ -73,9 +73,10 @@ One alarm was true. Under `rvwmo`, `pthread_rwlock_unlock` of Debian 12's cross 
 
 | subject | what held |
 |---|---|
-| `rookery check --load day`, with all faults, on 5 and on 8 kernels | Seeds 2692596436 and 4131821256: 87,795 calls, 53 faults. Every promise was kept |
-| `rookery check --hosts 4` | Seed 1160146769: 13,448 calls, 9 faults. Every promise was kept |
-| builds | 20 of `make -O -j4 \| tee`, each after an edit of a header, beside 30 commits of git, through 18 kills and pauses of kernels, servers and clients |
+| `rookery check --load day`, with all faults, on 5 or 8 kernels | Seeds 2692596436, 4131821256 and 653343073: 137,807 calls, 76 faults. Every promise was kept |
+| `rookery check --hosts 4` | Seeds 1160146769 and 821680551: 47,557 calls, 22 faults. Every promise was kept |
+| `rookery check --load build,day` | Seed 1448979534: 10,994 calls, 7 faults. Every promise was kept |
+| builds | 42 of `make -O -j4 \| tee`, each after an edit of a header, beside 67 commits of git, through 36 kills and pauses of kernels, servers and clients |
 | running what a job has built | 120 programs that were written in ten ways, also by mappings and by writers that were killed, on each of two builds. None was busy or short |
 | files that the host keeps writing | 38,000 rounds of seven ways to read and three to find the size, on three kernels, also through faults |
 | retained files | 170,000 opens while the host replaced files and exchanged directories. Each descriptor stayed with its file. Three opens, in a run with faults, missed a file whose old directory was being removed, as a race on Linux can |
