@@ -76,7 +76,8 @@ One alarm was true. Under `rvwmo`, `pthread_rwlock_unlock` of Debian 12's cross 
 | `rookery check --load day`, with all faults, on 5 or 8 kernels | Seeds 2692596436, 4131821256 and 653343073: 137,807 calls, 76 faults. Every promise was kept |
 | `rookery check --hosts 4` | Seeds 1160146769 and 821680551: 47,557 calls, 22 faults. Every promise was kept |
 | `rookery check --load build,day` | Seed 1448979534: 10,994 calls, 7 faults. Every promise was kept |
-| builds | 42 of `make -O -j4 \| tee`, each after an edit of a header, beside 67 commits of git, through 36 kills and pauses of kernels, servers and clients |
+| `rookery check --load day` at 33c1d1b9, after the last of these fixes | Seed 1802439572: 20,479 calls, 10 faults. Every promise was kept |
+| builds | 45 of `make -O -j4 \| tee`, each after an edit of a header, beside 71 commits of git, through 42 kills and pauses of kernels, servers and clients |
 | running what a job has built | 120 programs that were written in ten ways, also by mappings and by writers that were killed, on each of two builds. None was busy or short |
 | files that the host keeps writing | 38,000 rounds of seven ways to read and three to find the size, on three kernels, also through faults |
 | retained files | 170,000 opens while the host replaced files and exchanged directories. Each descriptor stayed with its file. Three opens, in a run with faults, missed a file whose old directory was being removed, as a race on Linux can |
