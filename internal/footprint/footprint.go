@@ -42,6 +42,17 @@ func (f *Footprint) add(p unsafe.Pointer, size uintptr) {
 	}
 }
 
+// MostAtOnce bounds the bytes that PrefetchBytes fetches.
+const MostAtOnce = lineSize * lineSize
+
+// PrefetchBytes starts to fetch the front of b. It is for a scan of small pages, at each of which the processor's own prefetcher stops.
+func PrefetchBytes(b []byte) {
+	if len(b) > 0 {
+		lines := uintptr(min(len(b), MostAtOnce)-1) / lineSize
+		prefetch([]uintptr{uintptr(unsafe.Pointer(&b[0]))&^(lineSize-1) + lines})
+	}
+}
+
 // Clear empties the list.
 func (f *Footprint) Clear() { f.count = 0 }
 

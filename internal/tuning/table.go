@@ -34,6 +34,8 @@ const (
 	Skimming                    // fs/stretch.go: a large file in memory is read from afar with no grant for each page
 	Scans                       // fs/scan.go: a kernel that walks a tree is granted a whole directory
 	Retention                   // fs/folder_retained.go: a folder's server keeps cached files open, so that their opens send nothing
+	Companions                  // fs/folder_companions.go: the fetched files beside one that is read are granted with it
+	SparedGateway               // fs/folder_crowd.go: a gateway for which many write keeps programs away
 	Announcements               // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
@@ -90,6 +92,8 @@ var names = [count]string{
 	Skimming:         "skimming",
 	Scans:            "scans",
 	Retention:        "retention",
+	Companions:       "companions",
+	SparedGateway:    "spared-gateway",
 	Announcements:    "announcements",
 	NameLoans:        "name-loans",
 	PrefixLoans:      "prefix-loans",

@@ -244,6 +244,8 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	}
 	if g.Data = data; r.Want == wantTimes && in.live != nil && t.From != n.ID {
 		g.Neighbours = s.neighboursOf(t, r.File)
+	} else if r.Want.needsBytes() && in.live != nil && t.From != n.ID {
+		g.Neighbours = s.companionsOf(t, r.File)
 	}
 	return g, nil
 }

@@ -29,3 +29,21 @@ func TestOnlyManyWritersOnManyHostsCrowdAGateway(t *testing.T) {
 		}
 	}
 }
+
+func TestOneHostSparesItsGatewayOnlyIfItHasKernelsToSpare(t *testing.T) {
+	const cores = 16
+	for _, c := range []struct {
+		kernels, writers int
+		crowded          bool
+	}{{cores + 1, leastOnOneHost, true}, {cores + 1, leastOnOneHost - 1, false}, {cores, cores, false}} {
+		n := node.New(0, node.Host{Config: &node.Config{HostCores: cores, Cores: make([]node.Core, c.kernels)}})
+		n.BeginWindow(node.Second, 1)
+		var crowd crowd
+		for writer := range node.ID(c.writers) {
+			crowd.note(n, writer)
+		}
+		if n.Service() > 0 != c.crowded {
+			t.Errorf("%+v: its service counts as %d threads", c, n.Service())
+		}
+	}
+}

@@ -161,7 +161,7 @@ func (in *inode) dropObject() {
 func (in *inode) takeContent(stat *foldermsg.Stat) {
 	if stat.Mode&abi.S_IFMT == abi.S_IFREG {
 		in.Content, in.Unfetched = stat.Content, stat.Size > 0 && stat.Content == image.Hash{}
-		in.Holes, in.live.gaps = stat.Holes, stat.Gaps
+		in.Holes, in.live.gaps, in.live.companionOn = stat.Holes, stat.Gaps, nil
 		in.live.neverFetched = in.live.neverFetched && in.Unfetched
 	}
 }

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"iter"
 	"slices"
 
 	"rookery/internal/abi"
@@ -381,12 +382,7 @@ func (r *lookupName) wantsNeighbours(t *node.Task, sl *slot, g *grantNames) bool
 // grantNeighbours grants the attributes of the host's files that are listed near a name, and the names that are of no granted class.
 func (sh *shard) grantNeighbours(t *node.Task, v Volume, near *slot, g *grantNames, withNames bool) {
 	s := part.Of(t.Node)
-	first := sh.firstAfter(near.position-1) / neighbourhood * neighbourhood
-	for _, added := range sh.slots.added[first:min(first+neighbourhood, len(sh.slots.added))] {
-		sl := added.slot
-		if sl == nil || sl == near || sl.claims > 0 || !s.isAtRest(sl.entry.Inode) {
-			continue
-		}
+	for sl := range sh.neighbours(s, near) {
 		file := Ref{v, sl.entry.Inode}
 		if in := s.grantable(t.Node, file); in != nil {
 			g.OtherAttributes = append(g.OtherAttributes, in.grant(t, file, wantAttributes))
@@ -394,6 +390,18 @@ func (sh *shard) grantNeighbours(t *node.Task, v Volume, near *slot, g *grantNam
 		if withNames && g.Classes&(1<<sl.class) == 0 {
 			sh.grantSingly(t, sh.slots.byName.Get(sl.name))
 			g.OtherClasses = append(g.OtherClasses, grantNames{Dir: g.Dir, Name: sl.name, Entry: sl.entry})
+		}
+	}
+}
+
+// neighbours yields the names that are listed near one, and whose files are at rest.
+func (sh *shard) neighbours(s *state, near *slot) iter.Seq[*slot] {
+	return func(yield func(*slot) bool) {
+		first := sh.firstAfter(near.position-1) / neighbourhood * neighbourhood
+		for _, added := range sh.slots.added[first:min(first+neighbourhood, len(sh.slots.added))] {
+			if sl := added.slot; sl != nil && sl != near && sl.claims == 0 && s.isAtRest(sl.entry.Inode) && !yield(sl) {
+				return
+			}
 		}
 	}
 }
@@ -406,16 +414,24 @@ func (s *state) isAtRest(file node.Name) bool {
 
 // neighboursOf is grantNeighbours for a kernel that has a file's name, and asks for its attributes.
 func (s *state) neighboursOf(t *node.Task, r Ref) *grantNames {
-	file := gatewayPart.Of(t.Node).files.Look(r.Inode)
-	if file == nil || len(file.names) == 0 || file.directory != nil || !s.isAtRest(r.Inode) {
-		return nil
-	}
-	sh := s.shards.Get(file.names[0].Dir)
-	sl := sh.slots.byName.Look(file.names[0].Name)
-	if sl == nil || sl.position == 0 {
+	sh, sl := s.listedName(t.Node, r.Inode)
+	if sl == nil {
 		return nil
 	}
 	g := new(grantNames)
 	sh.grantNeighbours(t, r.Volume, sl, g, false)
 	return g
+}
+
+// listedName returns the first name of a file that is at rest, or else a nil slot.
+func (s *state) listedName(n *node.Node, name node.Name) (*shard, *slot) {
+	file := gatewayPart.Of(n).files.Look(name)
+	if file == nil || len(file.names) == 0 || file.directory != nil || !s.isAtRest(name) {
+		return nil, nil
+	}
+	sh := s.shards.Get(file.names[0].Dir)
+	if sl := sh.slots.byName.Look(file.names[0].Name); sl != nil && sl.position != 0 {
+		return sh, sl
+	}
+	return nil, nil
 }

@@ -374,6 +374,8 @@ type liveInode struct {
 	filler uint32
 	// busyIn are the folders that have been told that it is open for writing: see folder_writing.go.
 	busyIn []uint32
+	// companionOn has the kernels that have been granted its Content unasked: see folder_companions.go.
+	companionOn node.Set
 	// gaps are those of its Content.
 	gaps foldermsg.Gaps
 	// flushes counts those that it has sent, and fetching the calls that wait for its bytes.

@@ -17,9 +17,10 @@ func init() { codec.Register((*seek)(nil), verdict{}) }
 const (
 	// mostHops is how many kernels one search may visit.
 	mostHops = 6
-	// For the first choosyHops, faster kernels are tried first, and only an idle one will do unless the
-	// asker is crowded.
+	// For the first choosyHops only an idle kernel will do, unless the asker is crowded.
 	choosyHops = 2
+	// For the first fastHops, faster kernels are tried first.
+	fastHops = 4
 	// After staleAfter, a kernel that was heard to be busy is worth trying again.
 	staleAfter = 500 * node.Millisecond
 )
@@ -139,7 +140,7 @@ func (r *seek) suits(load int) bool {
 }
 
 // choose returns the most promising kernel that a search has not seen: the least loaded, then the
-// fastest, then a warm one (warmth.go), then one whose load is known.
+// fastest, then a warm one (warmth.go), then one whose load is known, then one that was not busy when it was last heard from.
 func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 	if id, found := s.takeVacated(r); found {
 		return id, true
@@ -164,14 +165,17 @@ func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 			rank[0], rank[2] = int64(report.Load), 0
 		} else {
 			// An old report may have become just good enough, but a new one that says so goes first.
-			rank[0] = int64(min(report.Load, max(r.Load-2, 0)))
+			// And so does no report at all: a compiler outlasts staleAfter.
+			if rank[0] = int64(min(report.Load, max(r.Load-2, 0))); report.Load > 0 && !r.Join {
+				rank[2] = 2
+			}
 		}
 		if r.Join {
 			rank[2] = 1 - rank[2] // a kernel that a thread's kernel has heard from probably has a sibling of it
 		} else if n.LoadOf(id).Warm && len(r.Seen) <= warmHops {
 			rank[2] = -1
 		}
-		if len(r.Seen) <= choosyHops {
+		if len(r.Seen) <= fastHops {
 			rank[1] = -int64(n.Config.Cores[id].Hertz)
 		}
 		if !found || slices.Compare(rank[:], bestRank[:]) < 0 {

@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/footprint"
 )
 
 // SumBlock is how many bytes each checksum of a Sums covers.
@@ -20,10 +22,16 @@ type Sums []uint32
 func SumsOf(seed uint32, data []byte) Sums {
 	sums := append(make(Sums, 0, len(data)/SumBlock+2), seed)
 	for at := 0; at < len(data); at += SumBlock {
-		seed = crc32.Update(seed, castagnoli, data[at:min(at+SumBlock, len(data))])
+		seed = addBlock(seed, data[at:])
 		sums = append(sums, seed)
 	}
 	return sums
+}
+
+// addBlock sums the first block of what is left of a scan. Each instance reads a compiler and its translation so, which waits mostly for memory.
+func addBlock(sum uint32, left []byte) uint32 {
+	footprint.PrefetchBytes(left[min(2*SumBlock, len(left)):])
+	return crc32.Update(sum, castagnoli, left[:min(SumBlock, len(left))])
 }
 
 // Whole is the checksum of all the file.
@@ -32,7 +40,11 @@ func (s Sums) Whole() uint32 { return s[len(s)-1] }
 // Match reports whether part is what the file has at an offset. It must begin with a block, and end with one or with the file.
 func (s Sums) Match(part []byte, offset int) bool {
 	first, end := offset/SumBlock, (offset+len(part)+SumBlock-1)/SumBlock
-	return crc32.Update(s[first], castagnoli, part) == s[end]
+	sum := s[first]
+	for at := 0; at < len(part); at += SumBlock {
+		sum = addBlock(sum, part[at:])
+	}
+	return sum == s[end]
 }
 
 // MatchCopy is Match for any bytes that have been copied from a file's mapping, which may have changed since.
