@@ -108,6 +108,8 @@ type Job struct {
 	Profile bool
 	// Lockstep has the threads of an observed job get on at one pace.
 	Lockstep bool
+	// Detail is what a job with both of those is to tell besides.
+	Detail event.Detail
 	// Chaos, unless it is nil, has the job run as a seed chooses.
 	Chaos *chaos.Options
 	// Crashed, if set, is told of each process that dies of a fault, or of another signal that would dump core.
@@ -259,7 +261,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, Umask: ownUmask(), Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
-	s.start.Profile, s.start.Lockstep, s.start.Sweep = job.Profile, job.Lockstep, job.Sweep
+	s.start.Profile, s.start.Lockstep, s.start.Detail, s.start.Sweep = job.Profile, job.Lockstep, job.Detail, job.Sweep
 	s.start.Priority, s.start.Name, s.start.Chaos = job.Priority, job.Name, job.Chaos
 	if job.Network != nil {
 		s.start.Network = &job.Network.Rules
