@@ -24,7 +24,7 @@ An `openat` in the folder waited 15 to 17 ms, which is over half of `configure`.
 |---|---|
 | **A busy gateway keeps programs away on one host too,** from 8 writers a second, if the chip has more kernels than the host has cores (`spared-gateway`) | 8 to 11% of a batch's time: see below |
 | A search tries a kernel that it has never heard of before one that was busy when it last spoke, and prefers fast cores for four hops, not two | Lua at `-O0` with `-j256` on `corvid`: little cores ran 12% of a first build's instructions, and now none. One run each, and no report was made. A report of a busy kernel went stale after 0.5 s, so a slow `make` tried its own compilers' kernels again, missed twice, and then took any |
-| A kernel that reads a folder's file is granted the fetched ones beside it (`companions`) | In the simulator, at most one round trip for ten headers where it took ten. At full size no gain shows, in time or in messages: Lua and zlib have few headers. A project with many was not timed |
+| A kernel that reads a folder's file is granted the fetched ones beside it (`companions`) | In the simulator, at most one round trip for ten headers where it took ten. Six kernels that read 100 headers in turn sent 2,747 messages for 3,913. At full size no gain shows, in time or in messages: Lua and zlib have few headers. A project with many was not timed |
 | The first check of a mapped file fetches two pages ahead | 14.7 ms for 23.6, for `cc1`'s 143 MB of translation; medians of 7. An instance reads 230 MB so before its first compile, which costs it about 130 ms more than its second |
 
 These are `bench build --quick` at full size, in the order of reading, on a machine that was speeding up: other tenants took 8 core-seconds from the second run, and 0.2 from the last. Every output equalled qemu-user's, which took 62.6 s.
