@@ -245,6 +245,8 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	// An open's neighbours may have been fetched with it, since they were granted.
 	if g.Data = data; (r.Want == wantTimes || r.Want == wantContent && r.Size == 0) && in.live != nil && t.From != n.ID {
 		g.Neighbours = s.neighboursOf(t, r.File)
+	} else if r.Want.needsBytes() && in.live != nil && t.From != n.ID {
+		g.Neighbours = s.companionsOf(t, r.File)
 	}
 	return g, nil
 }
