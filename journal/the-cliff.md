@@ -19,22 +19,35 @@ Unless a table says otherwise, runs are of 256 kernels on 32 virtual EPYC cores,
 
 - **Restraint fired for checkpoints.** A kernel stood still for 58 ms on average, 17 times a second. The busiest threads are always about 100 ms late, so that put them over 200. The turns then took seconds to come back.
 - **And it stopped too soon.** With time taken, eight turns compute as much as sixteen, and leave the day on time.
-- **Hurrying adds only a third to the windows.** 4 ms of slack for hurried kernels took the collapse from 31,000 windows to 30,000. So it is the turns that must give way.
+- **Hurrying adds only a third to the windows.** 4 ms of slack for hurried kernels took the collapse from 31,000 windows to 30,000.
 
 ## What was built
 | | why |
 |---|---|
-| Turns are withheld by integrating the part of the claimants that are behind. They fall to a third within half a second, and come back within one | It had been a mean over 2 s, down to half |
-| A kernel is not behind unless its timers are late too | Otherwise one job that can never keep its deadlines would hold all others at the floor |
+| A kernel is not behind unless its timers are late too | And it says so for 100 ms, not 250. One job that can never keep its deadlines had held all others at half of the turns |
 | A paced kernel copies its changed pages, and packs and writes them in pieces while it goes on | For 16 MiB, half of it changed, it stands still for 3.0 ms in place of 13.4 to 14.5: `BenchmarkStandstill`. The root is still encoded at once, in about 8 ms |
-| A kernel that answers 400 more requests a second than it makes is *serving*. Compilers keep away, its slack is 3 ms, and its loop takes any core | The homes of the four busiest processes take 4,500 to 1,400 messages a second, for 400. They shared four cores, and had compilers too |
-| Neighbouring kernels are dealt to different cores, and a turn takes the next free core from its loop's | It had been the lowest, which is where those four were |
+| Neighbouring kernels are dealt to different cores, and a turn takes the next free core from its loop's | The homes of the four busiest processes had shared four cores, which were also the first that a turn took |
 | A thread that keeps deadlines is no load where other jobs' programs are placed or balanced, however late it is | It had counted from 100 ms on, so placement failed just when the host was short |
 | What a computation has had beyond its ration counts for 20 ms, not 3 | Timers were 1.0 ms late with no ration, for 1.3 |
 | An instance whose timers are late does not read `/proc/stat` | That was 0.15 of a core |
 | A kernel with far more processes than another sends it some as they wake | In the simulator, 512 sleepers that were forked on one of four kernels had all stayed there |
 
-**None of these has been timed on a calm host at full size.** On five busy cores, turns that had fallen to the floor were all back within two seconds of the other load's end.
+## The result, and two designs that were taken out
+**The cliff is not removed, and builds are no faster that could be told.** Two more changes [were built](experiments/the-cliff/serving-and-restraint.patch), and timed in one sitting whose host was uneven.
+- *Restraint by integration:* turns fall to a third within half a second, and come back within one.
+- *Serving:* a kernel that answers 400 more requests a second than it makes keeps compilers away. Its slack is 3 ms, and its loop takes any core, even from a running thread.
+
+| one run each | with both, and pieces | with none of the three |
+|---|---|---|
+| a fifth taken in pieces of 15 ms: p99; G/s | 1,500 to over 2,000 ms; 4.5 to 6.1 | 520 to 620 ms; 9.6 to 12.5, and 20.4 within three seconds of its end |
+| core-seconds that the host really took in that run | 10.6 | 1.5 |
+| a batch of `build` on a new chip, s | 25.7; 22.7 with fresh computations never humble | 22.0 |
+| its p99; a checkpoint's standstill, ms | 304, 360; 37, 37 | 494; 51 |
+| core-seconds taken | 3.4, 0.6 | 0.6 |
+
+In a run that lost 62 core-seconds the day stayed over 2 s behind with either restraint, and made 2.16 million changes a second in the one step without serving, for 1.8 to 1.9 around it. Less was stolen in that step.
+The comparison favours the right column, but nothing favours the two designs, so both are out. We guess that stalls make many kernels seem to serve, whose short slack then adds windows. Pieces stay.
+What is kept, the right column with pieces, was not run as a whole, and its smaller changes were not timed apart.
 
 ## What gained nothing
 | | result |

@@ -200,8 +200,6 @@ type Hints struct {
 	Behind bool
 	// Paced says that timers start most of its work, so that it can well be late for them, and for messages.
 	Paced bool
-	// Serving says that it is Paced, and that many of the other kernels' calls wait for it.
-	Serving bool
 	// Crowded says that some of its work waits for memory that a fault has taken away. It is only shown.
 	Crowded bool
 	// Queued and Usage are only shown too.

@@ -38,7 +38,6 @@ const (
 	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
 	Dispersal                   // sched/disperse.go: a kernel with far more processes than another sends it some
-	Serving                     // sched/service.go: a kernel that many depend on keeps new programs away
 
 	// Commits between hosts.
 	SyncsBeside      // replica/barrier.go: a keeper syncs beside its loop
@@ -54,7 +53,6 @@ const (
 	BoundTurns       // binding.go: a turn has a core of its own
 	Rushing          // replays.go: a replay takes a higher priority
 	BoundLoops       // manners.go: on a full host a paced loop keeps to a few cores
-	ServingLoops     // manners.go: but that of a kernel that many depend on may use any
 	LoopsFollowTurns // manners.go: such a loop goes to its turn's core
 	NicerLoops       // manners.go: a paced instance gives way to the keepers
 	Slack            // slack.go: a paced kernel lets its timers and mail gather
@@ -107,7 +105,6 @@ var names = [count]string{
 	OverlappingSyncs: "overlapping-syncs",
 	OwnCopies:        "own-copies",
 	Dispersal:        "dispersal",
-	Serving:          "serving",
 	Turns:            "turns",
 	OldestFirst:      "oldest-first",
 	FreshFirst:       "fresh-first",
@@ -115,7 +112,6 @@ var names = [count]string{
 	BoundTurns:       "bound-turns",
 	Rushing:          "rushing",
 	BoundLoops:       "bound-loops",
-	ServingLoops:     "serving-loops",
 	LoopsFollowTurns: "loops-follow-turns",
 	NicerLoops:       "nicer-loops",
 	Slack:            "slack",

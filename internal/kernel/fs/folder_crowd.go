@@ -22,6 +22,6 @@ func (c *crowd) note(n *node.Node, writer node.ID) {
 		*c = crowd{ends: n.Now() + crowdPeriod}
 	}
 	if c.kernels.Add(writer); len(c.kernels) >= leastCrowd {
-		n.ServingUntil = max(n.ServingUntil, c.ends+2*crowdPeriod)
+		n.ServingUntil = c.ends + 2*crowdPeriod
 	}
 }

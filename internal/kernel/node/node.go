@@ -133,8 +133,6 @@ type Node struct {
 	WarmUntil int64
 	// ServingUntil is how long so many kernels depend on this one that new programs should run elsewhere.
 	ServingUntil int64
-	// Favours counts the requests that have come from other kernels, less those that it has sent.
-	Favours int64
 	// Watching says that some file of the chip is watched or leased, so that calls must tell what they do (fs/watch.go).
 	Watching bool
 	// Alarms counts the timers that have gone off, and Ringing is set while their tasks are stepped.

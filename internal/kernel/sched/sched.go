@@ -37,7 +37,6 @@ type Scheduler struct {
 	pace      pace
 	speed     speedometer
 	hints     hints
-	service   service
 	dispersal dispersal
 	lookout   lookout
 }
@@ -70,7 +69,6 @@ func (s *Scheduler) BeginWindow() {
 	s.speed.beginWindow(s.node, now, s.table.Current != nil)
 	s.hints.beginWindow(s.node, now)
 	s.noteWarmth(now)
-	s.noteService(now)
 }
 
 // EndWindowInputs is called for each entry, after its messages, which may be what a spinner waits for.

@@ -12,8 +12,6 @@ import "rookery/internal/tuning"
 //
 // A long computation stops for each of its kernel's windows. If the loop then queued on another core, the turn's would stand idle.
 // So a loop that is bound goes with its turn (journal/filling-the-cores.md).
-//
-// The loop of a kernel that is Serving has several times the load of another, and many wait for it. So it is dealt to no core, and takes any.
 
 const (
 	// mannersMemory is how long an instance goes on as if it were paced, or the host full, so that it changes its threads seldom.
@@ -48,9 +46,9 @@ type Manners struct {
 // A Situation is what an instance knows whenever its loop has woken.
 type Situation struct {
 	Now int64
-	// Paced and Serving are its kernel's hints, and HasKeepers says that the chip has any.
-	Paced, Serving, HasKeepers bool
-	Load                       Load
+	// Paced is its kernel's hint, and HasKeepers says that the chip has any.
+	Paced, HasKeepers bool
+	Load              Load
 	// Claims says that it wants a turn, and Turn is the core of its last.
 	Claims bool
 	Turn   int
@@ -73,9 +71,6 @@ func (m *Manners) Decide(s Situation) Conduct {
 	}
 	if s.Claims {
 		m.claimedAt = s.Now
-	}
-	if s.Serving && m.Switches.Use(tuning.ServingLoops) {
-		return Conduct{Nicer: m.isNicer}
 	}
 	return Conduct{m.paced.holds, m.isNicer, m.coresBeside(s.Turn, s.Now)}
 }

@@ -22,16 +22,12 @@ func TestABoundLoopGoesWithItsTurn(t *testing.T) {
 	}
 }
 
-func TestNeighboursAreDealtApartAndAServingLoopGoesAnywhere(t *testing.T) {
+func TestNeighboursAreDealtApart(t *testing.T) {
 	seen := map[Range]bool{}
 	for kernel := range 8 {
 		m := Manners{Cores: 32, Place: func() (int, int) { return kernel, 256 }}
 		full := Situation{Paced: true, Load: Load{Busy: 1}}
 		seen[m.Decide(full).Cores] = true
-		full.Serving = true
-		if got := m.Decide(full); got.Cores != (Range{}) {
-			t.Errorf("kernel %d serves, and its conduct is %+v", kernel, got)
-		}
 	}
 	if len(seen) != 8 {
 		t.Errorf("the first eight kernels have the cores %v", seen)

@@ -2,16 +2,16 @@ package cores
 
 import "time"
 
-// Each turn makes the loops on its core wait, and a kernel that has one is deaf whenever Linux has set its thread aside in the middle of a
-// slice. On a host that is short of cores, threads with deadlines then fall behind, are hurried, cost more, and fall further behind. So
-// while kernels say that they are Behind (machine.Hints) turns are withheld, more and more, and as soon as they do not, fewer and fewer.
-// Those that are left have their rations (ration.go), so computations never stop. See journal/the-cliff.md.
+// A kernel that has a turn is deaf whenever Linux has set its thread aside in the middle of a slice. On a host that is short of
+// cores that is most of the time, so the turn gets little done, and delays every thread that needs that kernel. Those fall behind,
+// are hurried, and leave the turns still less. So while kernels say that they are Behind (machine.Hints), there are fewer turns.
+// Those that are left have their rations (ration.go), so computations never stop.
 const (
-	// The turns stay as they are while fewBehind of the claimants are behind. With manyBehind, they go to leastTurns of the cores within
-	// fallTime. With none they come back in proportion.
-	fewBehind, manyBehind = 1.0 / 10, 3.0 / 10
-	leastTurns            = 1.0 / 3
-	fallTime              = 500 * time.Millisecond
+	// The turns shrink to leastTurns of the cores, as the part of the claimants that are behind goes from fewBehind to manyBehind.
+	fewBehind, manyBehind = 1.0 / 32, 1.0 / 8
+	leastTurns            = 0.5
+	// That part is a mean over about restraintMemory, so that one stall changes little.
+	restraintMemory = 2 * time.Second
 )
 
 // lacksCores reports whether that is the likely reason for a thread to be behind. It is not while timers go off on time. Between hosts the
@@ -22,8 +22,8 @@ func (m *Manners) lacksCores() bool {
 
 // restraint is the arbiter's reason to give fewer turns than there are cores.
 type restraint struct {
-	withheld float64 // the part of those that may be
-	at       time.Time
+	behind float64
+	at     time.Time
 }
 
 // turns returns how many there may be now.
@@ -37,12 +37,9 @@ func (r *restraint) turns(a *Arbiter, now time.Time) int {
 		}
 	}
 	// With no more claimants than cores, one that is behind must not count for many.
-	part := min(float64(behind)/float64(max(len(a.running)+len(a.waiting), a.cores)), manyBehind)
-	passed := now.Sub(r.at)
-	if part > fewBehind { // what has only just been heard says nothing of a long silence
-		passed = min(passed, longestTurn)
-	}
-	r.withheld = between(r.withheld+(part-fewBehind)/(manyBehind-fewBehind)*float64(passed)/float64(fallTime), 0, 1)
+	part := min(float64(behind)/float64(max(len(a.running)+len(a.waiting), a.cores)), 2*manyBehind)
+	r.behind += (part - r.behind) * min(float64(now.Sub(r.at))/float64(restraintMemory), 1)
 	r.at = now
-	return a.cores - int(r.withheld*(1-leastTurns)*float64(a.cores))
+	shortage := between(r.behind, fewBehind, manyBehind)
+	return a.cores - int(shortage*(1-leastTurns)*float64(a.cores))
 }

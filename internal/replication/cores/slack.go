@@ -22,8 +22,6 @@ const (
 	// Between hosts a call takes milliseconds whatever the slack, so there a hurried kernel has none. Any other has farSlack, unless
 	// many kernels share a core. It then has slackPerKernel for each of those, or their windows would fill that core.
 	farSlack, slackPerKernel = 3 * millisecond, 1500 * microsecond
-	// A kernel that is Serving has servingSlack. Its windows have many inputs all the same.
-	servingSlack = 3 * millisecond
 	// busyPeriod is how often Load.Busy is read.
 	busyPeriod = second
 	// hurryTime is how long after an urgent batch the mail that it has overtaken may come.
@@ -72,8 +70,8 @@ func (l *Load) shortage() float64 {
 type Slack struct {
 	Load     *Load
 	Switches *tuning.Board
-	// These are the kernel's latest hints.
-	Paced, Serving bool
+	// Paced is the kernel's latest hint.
+	Paced bool
 	// hurriedUntil is how long it is hurried, unless a window with inputs comes first.
 	hurriedUntil int64
 }
@@ -117,8 +115,6 @@ func (s *Slack) Length(now int64) int64 {
 		return 0
 	case now < s.hurriedUntil:
 		return s.hurried()
-	case s.Serving && s.Switches.On(tuning.ServingLoops):
-		return servingSlack
 	case s.Load.ManyHosts:
 		return min(max(farSlack, int64(s.Load.KernelsPerCore)*slackPerKernel), s.usual())
 	}

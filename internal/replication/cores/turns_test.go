@@ -91,8 +91,8 @@ func TestTurnsAreFewerWhileKernelsAreBehind(t *testing.T) {
 		behind      int
 		lasting     time.Duration
 		least, most int
-	}{{0, time.Second, 32, 32}, {8, time.Minute, 32, 32}, {0, time.Minute, 32, 32}, {80, 100 * time.Millisecond, 27, 28}, {8, time.Minute, 27, 28},
-		{80, 500 * time.Millisecond, 11, 11}, {80, time.Minute, 11, 11}, {0, 500 * time.Millisecond, 21, 22}, {0, 600 * time.Millisecond, 32, 32}} {
+	}{{0, time.Second, 32, 32}, {2, time.Minute, 32, 32}, {0, time.Minute, 32, 32}, {80, 200 * time.Millisecond, 32, 32},
+		{6, time.Minute, 20, 28}, {80, 3 * time.Second, 16, 16}, {0, 5 * time.Second, 32, 32}} {
 		for i, c := range a.waiting {
 			c.wants.Behind = i < step.behind
 		}
