@@ -47,7 +47,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [oldest-first.md](oldest-first.md): the order of a build's compilers, `/tmp`'s round trips, and where a build's CPU goes.
 - [switches.md](switches.md): a switch and a counter for each short cut, and what each is worth.
 - [shares.md](shares.md): no job ruins another: effort, fork bombs, and the gate before a detached job.
-- [the-cliff.md](the-cliff.md): the day's second state, restraint, checkpoints in pieces, and kernels that serve.
+- [the-cliff.md](the-cliff.md): the day's second state, restraint, checkpoints in pieces, and two designs that lost.
 - [halving-a-change.md](halving-a-change.md): where a change's 9 µs go, streaks of quick calls, and why it was not halved.
 - [cheaper-builds.md](cheaper-builds.md): a batch of builds is bound by waits for its gateway; the profile at full size, and what was tried.
 
