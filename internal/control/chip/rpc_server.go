@@ -71,7 +71,7 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *hostnet.Pas
 	if err == nil {
 		err = e.check()
 	}
-	if err == nil && user != nil && e.Verb != greet {
+	if err == nil && user != nil && e.Verb != greet && e.Verb != enter {
 		if doubt := user.Confirm(); doubt != nil && e.Verb == send { // which has no outcome
 			return
 		} else if doubt != nil {

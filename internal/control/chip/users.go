@@ -28,7 +28,7 @@ import (
 //
 // Invariant: a host takes a user's RPC only if some kernel has accepted the key since keyLease before that came. A revocation reaches
 // every kernel, and then waits as long. So afterwards the key opens nothing, even on a host that is cut off.
-// Such a host still greets a key that it holds, so that a new command can wait for the chip.
+// Such a host still greets a key that it holds, and lets it wait at the door (drain.go), so that a new command can wait for the chip.
 
 // User is the name in the key by which the chip is reached. It is empty for the administrator.
 func (c *Chip) User() string { return hostnet.UserOf(c.Key).Name }
