@@ -38,7 +38,7 @@ type AliasUse struct {
 	Opens bool
 	// Rewrites says that its bytes or its size may change, and Syncs that the stream is to be saved on the host's disk.
 	Rewrites, Syncs bool
-	// ByHome says that the file's home asks, for a call of any job: see printers.go.
+	// ByHome says that the file's home asks, for a call of another job: see printers.go.
 	ByHome bool
 }
 

@@ -369,8 +369,8 @@ type liveInode struct {
 	neverFetched bool
 	// restless is as in folder_restless.go.
 	restless bool
-	excerpt  *excerpt // or nil
-	printers []Alias  // see printers.go
+	excerpt  *excerpt  // or nil
+	printers []printer // see printers.go
 	// filler is the mount that has made it read-only, or 0: see folder_filling.go.
 	filler uint32
 	// busyIn are the folders that have been told that it is open for writing: see folder_writing.go.

@@ -83,7 +83,7 @@ func (r *fetchAttributes) awaitRestless(t *node.Task) (*excerpt, error) {
 		if r.begun || r.Want == wantAsForRead {
 			return nil, nil
 		}
-		if err := awaitPrinters(t, r.File.Inode, &r.printers); err != nil {
+		if err := awaitPrinters(t, &r.File, &r.printers); err != nil {
 			return nil, err
 		}
 		in := part.Of(t.Node).inodes.Look(r.File.Inode)

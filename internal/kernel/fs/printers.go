@@ -10,7 +10,7 @@ import (
 
 // Other jobs do not know a job's aliases. So a file of a live folder lists the outputs that print to it, and counts as restless meanwhile.
 //
-// Invariant: its home reads it, tells its size or changes its bytes only once the folder has all the prints that had returned when the request came.
+// Invariant: for another job, its home reads it, tells its size or changes its bytes only once the folder has all the prints that had returned when the request came.
 
 func init() { codec.Register(notePrinter{}) }
 
@@ -27,7 +27,7 @@ func (p *Path) Printed(by Alias) (Printed, bool) {
 
 // Begin returns nil or ErrWait. A file that has gone lists nothing.
 func (p Printed) Begin(t *node.Task, ask *node.Ask) error {
-	if ask.Do(t, p.file.Inode.Home, &update{File: p.file, Edit: notePrinter{Printer: p.printer}}) == node.ErrWait {
+	if ask.Do(t, p.file.Inode.Home, &update{File: p.file, Edit: notePrinter{Printer: p.entry()}}) == node.ErrWait {
 		return node.ErrWait
 	}
 	return nil
@@ -35,17 +35,25 @@ func (p Printed) Begin(t *node.Task, ask *node.Ask) error {
 
 // End takes the output off the list.
 func (p Printed) End(n *node.Node) {
-	n.Post(p.file.Inode.Home, &update{File: p.file, Edit: notePrinter{Printer: p.printer, Ends: true}})
+	n.Post(p.file.Inode.Home, &update{File: p.file, Edit: notePrinter{Printer: p.entry(), Ends: true}})
 }
+
+// A printer is such an output, and the mount by which its own job has the file. That job's calls go by its aliases.
+type printer struct {
+	Alias Alias
+	Mount uint32
+}
+
+func (p Printed) entry() printer { return printer{p.printer, p.file.Volume.Mount} }
 
 // notePrinter is the Edit for both.
 type notePrinter struct {
-	Printer Alias
+	Printer printer
 	Ends    bool
 }
 
 func (e notePrinter) apply(_ *node.Task, in *inode) (any, error) {
-	others := slices.DeleteFunc(slices.Clone(in.live.printers), func(a Alias) bool { return a == e.Printer })
+	others := slices.DeleteFunc(slices.Clone(in.live.printers), func(p printer) bool { return p == e.Printer })
 	if in.live.printers = others; !e.Ends {
 		in.live.printers = append(others, e.Printer)
 	}
@@ -61,13 +69,18 @@ type printersWait struct {
 }
 
 // awaitPrinters returns nil, ErrWait or ERESTARTNOINTR. Once a request has waited, it need not again.
-func awaitPrinters(t *node.Task, file node.Name, wait **printersWait) error {
+func awaitPrinters(t *node.Task, file *Ref, wait **printersWait) error {
 	if *wait == nil {
-		in := part.Of(t.Node).inodes.Look(file)
+		in := part.Of(t.Node).inodes.Look(file.Inode)
 		if !in.hasPrinters() {
 			return nil
 		}
-		*wait = &printersWait{printers: slices.Clone(in.live.printers)}
+		*wait = new(printersWait)
+		for _, p := range in.live.printers {
+			if p.Mount != file.Volume.Mount {
+				(*wait).printers = append((*wait).printers, p.Alias)
+			}
+		}
 	}
 	return useAliases(t, &(*wait).round, (*wait).printers, AliasUse{ByHome: true})
 }

@@ -109,7 +109,7 @@ type update struct {
 func (r *update) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
 	if !r.begun && r.File.Volume.Kind == Live && movesBytes(r.Edit) {
-		if err := awaitPrinters(t, r.File.Inode, &r.printers); err != nil {
+		if err := awaitPrinters(t, &r.File, &r.printers); err != nil {
 			return nil, err
 		}
 		r.begun = true
