@@ -298,3 +298,52 @@ The multiples are of the faster. Other tenants took under 2 core-seconds from ea
 One run of `rookery bench survive` on 0.3.0 struck 60 instances, and all of its 20 builds were right.
 
 The fixes were not timed one by one. Those that add round trips are [each `open` in a folder](when-a-cached-name-is-valid.md), and [each call on a file that `rookery riscv64` inherits](one-file-two-roads.md).
+
+## 0.4.0 before its work for speed
+**0.4.0 beside 0.3.0,** on EPYC cores, with the versions in turn: `rookery bench build --quick`, and `rookery bench workday --quick --duration 60s --seed 9157`. qemu-user made 17,700, 20,100 and 18,600 jobs an hour of `build`.
+The multiples are of the fastest. The cores waited for other tenants for 7.9 and 4.0 core-seconds in the first pair of runs, and under 1.4 in each of the others.
+
+| | 0.3.0, at 6d5399bb | 0.4.0, at 6678934a |
+|---|---|---|
+| **`workday` for 60 s,** thousand jobs an hour, with all of the day made | 37, 57, 57 | **46, 57, 57** |
+| against qemu-user | 1.8, 2.8, 2.8 | **2.3, 2.8, 2.8** |
+| p99 of the worst kind of call, ms | 831, 308, 173 | 252, 220, 215 |
+| longest wait, s | 1.9, 1.2, 0.7 | 1.5, 2.3, 0.8 |
+| host memory, GiB | 18.5, 19.6, 20.6 | 20.5, 20.3, 20.6 |
+| **`build`,** thousand jobs an hour | 99, 102, 111 | **91, 112, 104** |
+| against qemu-user | 4.9, 5.1, 5.5 | **4.5, 5.6, 5.2** |
+
+Each rate of `workday` rests on the one or two builds that ended within the minute. One run of `rookery bench survive` on 0.4.0 struck 60 instances, and all of its 20 builds were right.
+
+## 0.2.0
+**On quiet Xeon cores,** at a431c84b. qemu-user made 30,200 and 31,800 jobs an hour, and the multiples are of the faster.
+
+| | 0.2.0 | aim |
+|---|---|---|
+| **`workday` for 60 s,** thousand jobs an hour, with all of the day made | **134, 132, 148** | |
+| against qemu-user | **4.2, 4.2, 4.7** | 4, and then 6 |
+| p99 of the worst kind of call, ms | 156, 148, 137 | 100 |
+| host memory, GiB | 23.1, 22.2, 21.6 | 21 |
+| longest stall after a kill; a pause; a cut, s | 0.53; 1.88; 1.72 | 2 |
+| **`build`,** thousand jobs an hour | 175, 202, 202, 219 | |
+| against qemu-user | 5.5, 6.4, 6.4, 6.9 | 8 |
+| with no translations on disk, and the chip's start | 5.4 | |
+| **`day` for 20 s:** µs of CPU a change; p99, ms | 6.7; 255 | 5; 50 |
+| **`bursty` for 20 s:** calls within 50 ms; million changes a second flat out | 92.5%; 1.07 | 99%; 2 |
+
+**On slower EPYC cores,** with the versions in turn. qemu-user made 21,400 and 21,800. Other tenants took 49 core-seconds from the first run of 0.1.0, and at most 3 from the rest.
+
+| | 0.1.0 | 0.2.0, at a431c84b | aim |
+|---|---|---|---|
+| **`workday` for 60 s,** thousand jobs an hour | no build ends | **78, 70, 79** | |
+| against qemu-user | | **3.6, 3.2, 3.7** | 4, and then 6 |
+| part of the day that was made, % | 85, 89, 87 | 100, 100, 100 | 100 |
+| p99 of the worst kind of call, ms | 30,800, 27,700, 29,000 | 215, 220, 188 | 100 |
+| host memory, GiB | 20.4, 19.2, 19.3 | 19.9, 20.1, 19.6 | 21 |
+| **`build`,** against qemu-user | 5.1, 5.2, 5.3 | 6.2, 6.3, 6.0 | 8 |
+| **`day` for 20 s,** µs of CPU a change | 13.4, 12.8, 13.1 | 8.1, 8.3, 8.1 | 5 |
+| p99 of the worst kind of call, ms | 8,230, 6,660, 6,720 | 447, 371, 392 | 50 |
+| flat out, million changes a second | 1.04, 1.11, 0.68 | 2.65, 2.69, 2.94 | |
+
+On another such machine, `build` made 94, 93 and 95 thousand jobs an hour with the first version, a453335, against 126, 129 and 132. Beside the day that version ended no build, and made 37% with a p99 of 111 s. That is its third run: most figures of the other two were not recorded.
+Where other tenants take much of the time, `workday` is far slower. [Older code](#at-54df3ffc) once ended no build there.

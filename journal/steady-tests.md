@@ -62,6 +62,8 @@ Each was `.ci/run` in a fresh clone, as root on 32 cores. Other work shared the 
 | bbb133d4 | 25 minutes | 17,542 passed, 0 failed, 138 skipped |
 | 77dde77d | 25 minutes; and 24 on another machine | 17,546 passed, 0 failed, 139 skipped; and passed |
 | d3799951, at `nice 15` beside a load of 200, and stopped after 47 minutes | | 17,177 passed. 2 failed: [a race of the drain](draining.md), and `TestTheEmulatorsToolsAndEnds`, which a change had broken. Both are mended |
+| 33c1d1b9 and a few commits, the narrow tests of `./test`, three to a core | | 1,778 passed. 2 failed for new faults of the product, which are mended: a drain's door refused a user while no kernel answered, and a job waited for its client after reading its own output |
+| b39e1980 | 28 minutes | 18,009 passed, 0 failed, 134 skipped |
 
 No whole run has been made on two cores without root. It would take over four hours, by the CPU time of a run on 32.
 The tests that most want more cores were run so at 77dde77d, as `nobody`, one by one and on a busy host: the first 26 that declare more than two in `needs.txt`. All passed, or skipped for want of root, in 94 minutes. `TestWorkloads` alone took 26.
