@@ -54,7 +54,7 @@ All were on ten cores or fewer of a host that other work kept at a load of 200 t
 That `go tool test2json` is a program of Go's: it is built on demand, and failed once when Go's cache was emptied under it. A run now builds its own.
 
 ## Full runs
-Each was `.ci/run` in a fresh clone, as root on 32 cores. Other work shared the host during the first minutes of both.
+Each was `.ci/run` in a fresh clone, as root on 32 cores, unless its row says otherwise. Other work shared the host during the first minutes of the first two.
 
 | commit | time | outcome |
 |---|---|---|
@@ -62,7 +62,7 @@ Each was `.ci/run` in a fresh clone, as root on 32 cores. Other work shared the 
 | bbb133d4 | 25 minutes | 17,542 passed, 0 failed, 138 skipped |
 | 77dde77d | 25 minutes; and 24 on another machine | 17,546 passed, 0 failed, 139 skipped; and passed |
 | d3799951, at `nice 15` beside a load of 200, and stopped after 47 minutes | | 17,177 passed. 2 failed: [a race of the drain](draining.md), and `TestTheEmulatorsToolsAndEnds`, which a change had broken. Both are mended |
-| 33c1d1b9 and a few commits, the narrow tests of `./test`, three to a core | | 1,778 passed. 2 failed for new faults of the product, which are mended: a drain's door refused a user while no kernel answered, and a job waited for its client after reading its own output |
+| 33c1d1b9, the narrow tests of `./test`, three to a core | | 1,778 passed. 2 failed for new faults of the product, which are mended: a drain's door refused a user while no kernel answered, and a job waited for its client after reading its own output |
 | b39e1980 | 28 minutes | 18,009 passed, 0 failed, 134 skipped |
 
 No whole run has been made on two cores without root. It would take over four hours, by the CPU time of a run on 32.

@@ -132,3 +132,8 @@ It also ran some of test/open, loads of its own, and the reproducers of 16 fixed
 | P114 | kept (recorder 81) |
 | P115 | kept (recorder 23) |
 | P116 | **broken**: bq1 (recorder 27) |
+
+## The whole audit at b39e1980
+Seed 982187253 on 32 cores, whose load passed 200: 55 scenes, 553 faults, 373,935 calls and 2,179 jobs. The judge caught all 1,786 errors that it planted. Many scenes had no time for some of their faults. No answer was wrong, but the audit **failed**:
+- In `hosts-freeing`, one detached job that had slept through `power-and-prune` was not answered in 128 s. That counts against P14 and P51. The cause is not known, nor whether 77dde77d has it.
+- `hosts-crash` and `five-seats` are in doubt, and had no fault. Their first builds had not ended in the 120 s that the start of a scene is given. One of those had ended after 66 s, so the load may be the cause.
