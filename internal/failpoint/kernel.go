@@ -20,6 +20,8 @@ const (
 	DeltaAgainstFirst Name = "DeltaAgainstFirst"
 	// LoseShedPage brings a shed page back without its bytes.
 	LoseShedPage Name = "LoseShedPage"
+	// EncloseDisputedRange encloses a range that is being changed, or of which another kernel has a page.
+	EncloseDisputedRange Name = "EncloseDisputedRange"
 	// KeepOffersOpen changes a mapping that is on offer.
 	KeepOffersOpen Name = "KeepOffersOpen"
 	// UnlistedOfferTaker does not list a kernel for the offers that it took.

@@ -14,6 +14,7 @@ const (
 	Releases                    // vm/release.go: a caller gives up its copies of a range, and is not recalled
 	RangeLoans                  // vm/loan.go: a small range is lent, to be unmapped with no message
 	LastingLoans                // vm/lasting.go: a small range is lent, to be changed again and again
+	Enclosures                  // vm/enclose.go: a small range is lent with the page that points to it
 	Reserves                    // vm/reserve.go: the next part of a heap is lent
 	Vacancies                   // vm/vacancy.go: the holes around a refused address are granted
 	RemoteAtomics               // vm/remote_atomic.go: an atomic operation is done at its page's home
@@ -80,6 +81,7 @@ var names = [count]string{
 	Releases:         "releases",
 	RangeLoans:       "range-loans",
 	LastingLoans:     "lasting-loans",
+	Enclosures:       "enclosures",
 	Reserves:         "reserves",
 	Vacancies:        "vacancies",
 	RemoteAtomics:    "remote-atomics",

@@ -4,6 +4,7 @@
 // touches it, protects it, unmaps it and maps it anew. The home lends it to any other kernel that protects it. A holder may surrender
 // it at any time, as when a thread moves. Messages keep their order on each link. Each mapping has a number of its own.
 // A loan may be lasting (vm/lasting.go): its borrower then protects or maps anew with no message. Either makes a new mapping.
+// It may unmap too. The home may also send such a loan unasked, as an enclosure (vm/enclose.go), and that may cross any call.
 //
 // Safety: no kernel can use any mapping but the one that is there now, so none after an unmap; and the home never answers
 // from a wrong belief. Progress: when nothing more can happen, every call has returned.
@@ -32,12 +33,14 @@ const (
 	UseWhileLasting
 	// ForgetProtection takes a lasting loan back as it was lent.
 	ForgetProtection
+	// EncloseWhatIsAway encloses a range of which another kernel has the page.
+	EncloseWhatIsAway
 )
 
 const (
 	kernels = 3
 	home    = 0
-	calls   = 7
+	calls   = 7 // of which an enclosure is one
 )
 
 type kind uint8
@@ -52,6 +55,7 @@ const (
 	grant
 	lend
 	lendLasting
+	enclosure
 	recallPage
 	pageReturned
 	surrender
@@ -119,6 +123,12 @@ func (v Variant) next(x *search.Stepper[state]) {
 				search.Push(s.up[k][:], message{kind: surrender})
 			})
 		}
+		if v.mayEnclose(&x.From, k) {
+			x.Try(search.Step{Format: "the home sends kernel %d an enclosure", A: k}, func(s *state) {
+				s.begun++
+				search.Push(s.down[k][:], v.lend(s, k, enclosure))
+			})
+		}
 		for place, m := range x.From.down[k] {
 			if m.kind != none && place == 0 || m.kind == recallLoan && v == RecallOvertakes {
 				x.Try(search.Step{Format: "kernel %d hears from the home", A: k}, func(s *state) { s.hear(k, search.Take(s.down[k][:], place)) })
@@ -140,10 +150,22 @@ func (v Variant) next(x *search.Stepper[state]) {
 	}
 }
 
+func (v Variant) mayEnclose(s *state, k uint8) bool {
+	return k != home && s.begun < calls && s.mapping != 0 && s.borrower == home && !s.recallingPage && (s.owner == home || v == EncloseWhatIsAway)
+}
+
+func (v Variant) lend(s *state, k uint8, how kind) message {
+	loan := message{how, s.mapping}
+	if s.owner, s.borrower = k, k; how != lend && v != UseWhileLasting {
+		s.mapping = 0
+	}
+	return loan
+}
+
 func (v Variant) begin(s *state, k uint8, call kind) {
 	s.begun++
-	if call == unmap && s.borrowed[k] == endedLive && (s.copies[k] != 0 || v == UnmapSurrendered) {
-		s.truth, s.copies[k], s.borrowed[k] = 0, 0, endedUnmapped
+	if call == unmap && (s.borrowed[k] == endedLive || s.borrowed[k] == endedLasting) && (s.copies[k] != 0 || v == UnmapSurrendered) {
+		s.truth, s.copies[k], s.borrowed[k], s.reported = 0, 0, endedUnmapped, 0
 		return
 	}
 	if (call == protect || call == replace) && s.borrowed[k] == endedLasting {
@@ -179,8 +201,9 @@ func (s *state) hear(k uint8, m message) {
 		search.Push(s.up[k][:], message{kind: pageReturned})
 	case lend:
 		s.busy[k], s.copies[k], s.borrowed[k] = false, m.mapping, endedLive
-	case lendLasting:
-		s.busy[k], s.copies[k], s.borrowed[k], s.reported = false, m.mapping, endedLasting, m.mapping
+	case lendLasting, enclosure:
+		s.busy[k] = s.busy[k] && m.kind == enclosure
+		s.copies[k], s.borrowed[k], s.reported = m.mapping, endedLasting, m.mapping
 	case grant:
 		s.busy[k], s.copies[k] = false, m.mapping
 	case done:
@@ -229,10 +252,7 @@ func (v Variant) serve(s *state, k uint8, offer kind) {
 		s.truth, s.mapping = s.made, s.made
 	case k == home || s.mapping == 0:
 	case call == protect:
-		answer, s.owner, s.borrower = message{offer, s.mapping}, k, k
-		if offer == lendLasting && v != UseWhileLasting {
-			s.mapping = 0
-		}
+		answer = v.lend(s, k, offer)
 	default:
 		answer, s.owner = message{grant, s.mapping}, k
 	}

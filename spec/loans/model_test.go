@@ -13,6 +13,7 @@ func TestWrongVariantsFail(t *testing.T) {
 		"grant while lent": GrantWhileLent, "change while lent": ChangeWhileLent,
 		"unmap surrendered": UnmapSurrendered, "recall overtakes": RecallOvertakes,
 		"use while lasting": UseWhileLasting, "forget the protection": ForgetProtection,
+		"enclose what is away": EncloseWhatIsAway,
 	} {
 		t.Run(name, func(t *testing.T) { searchtest.Fails(t, Check(variant)) })
 	}

@@ -24,7 +24,7 @@
 //   - Sleeping on a word: futex.go. A debugger's access: intrude.go. NUMA policies: policy.go. The most memory that a space has had: peak.go and touched.go. What it weighs: weigh.go.
 //
 // The rest are short cuts, each of which bends that protocol in one way to save messages: handover.go, pair.go,
-// consign.go, release.go, loan.go, lasting.go, reserve.go, offer.go, vacancy.go and remote_atomic.go. Consignments and releases give pages up through
+// consign.go, release.go, loan.go, lasting.go, enclose.go, reserve.go, offer.go, vacancy.go and remote_atomic.go. Consignments and releases give pages up through
 // surrender.go, and so does a pool that is dry (exile.go). docs/architecture.md lists them all.
 // Audit (audit.go) states what must hold in spite of them all.
 package vm

@@ -57,6 +57,9 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 	var answer any
 	if err == nil {
 		e.apply(a, m)
+		if e.Action == Unmap && t.From != t.Node.ID {
+			a.noteTakenOver(spanOf(m.Start, m.End))
+		}
 		if e.lasts {
 			answer = a.lendLasting(t, m.Start, m.End)
 		}

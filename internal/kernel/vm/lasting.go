@@ -9,7 +9,7 @@ import (
 )
 
 // A thread that has moved goes on protecting, discarding and replacing small ranges that it mapped elsewhere. A kernel that
-// repeats such a change is given a lasting loan (loan.go), under which it makes the next ones with no message.
+// repeats such a change is given a lasting loan (loan.go), under which it makes the next ones with no message, and may unmap the range.
 //
 // Invariant: only the borrower has a copy of the mapping, and the home's allows nothing until the loan ends.
 // A borrower discards only pages that it owns, so to the protocol of pages that is a store of zeros.
@@ -84,10 +84,7 @@ func (a *arena) wouldLast(by node.ID, e *edit) bool {
 		}
 		return false
 	}
-	if a.loans == nil {
-		a.loans = new(loans)
-	}
-	return a.loans.repeats.note(spanOf(start, end), by) && a.hasRoomToLend() && a.node().Switches.Use(tuning.LastingLoans)
+	return a.keepLoans().repeats.note(spanOf(start, end), by) && a.hasRoomToLend() && a.node().Switches.Use(tuning.LastingLoans)
 }
 
 // lendLasting follows the edit, which has recalled every copy of the mapping. It returns nil if a third kernel has to do with a page.
@@ -103,6 +100,12 @@ func (a *arena) lendLasting(t *node.Task, start, end uint64) any {
 			return nil
 		}
 	}
+	return a.openLasting(t, pages)
+}
+
+// openLasting lends pages that are quiet, and of which nobody but t's asker has a copy. That goes for their mapping too.
+func (a *arena) openLasting(t *node.Task, pages span) protected {
+	o, start, end := a.pages, pages.First<<pageShift, pages.End<<pageShift
 	a.isolate(start, end)
 	m := a.find(start)
 	m.written = true
@@ -122,7 +125,7 @@ func (a *arena) changeBorrowed(action Action, pages span, next *Mapping) bool {
 	if a.loans == nil || a.pages.atHome() {
 		return false
 	}
-	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Lasting && l.Pages == pages })
+	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Lasting && !l.Unmapped && l.Pages == pages })
 	if i < 0 || !mayBeBorrowed(action, a.find(start), next) || action != Protect && !a.pages.emptyOwned(pages) {
 		return false
 	}

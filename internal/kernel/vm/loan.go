@@ -13,7 +13,7 @@ import (
 // A kernel that protects a small range from afar is about to use it, so the answer brings the mapping and a page.
 // If another kernel has filled the range and nobody else holds it, the caller has probably taken it over, as from a queue,
 // and will unmap it next. Then the range is lent: the borrower owns every page, and may unmap it with no message.
-// The home hears of that with the borrower's next change of the arena, or when it recalls the loan.
+// The home hears of that with the borrower's next change of the arena or the next page that it passes (pair.go), or when it recalls the loan.
 //
 // Invariant: while a loan is out, its home does not know whether the range is mapped. So it recalls the loan before it
 // grants, uses, changes or reports any of it. And a borrower unmaps only pages that it has owned ever since they were lent, so
@@ -25,17 +25,37 @@ func init() { codec.Register(protected{}, recallLoan{}, loansEnded{}) }
 type loans struct {
 	open []loan
 
-	// At the home: the tasks that wait for a loan to end, and how many chances to lend are let go after one that was of no use.
-	ended          node.Queue
-	wariness, skip int
-	repeats        repeats
+	// At the home: the tasks that wait for a loan to end, and what says when to make each kind.
+	ended node.Queue
+	caution
+	repeats    repeats
+	enclosures enclosures
+}
+
+// caution lets chances to lend go, after a loan that was of no use.
+type caution struct{ wariness, skip int }
+
+// skips reports whether this chance is one of those.
+func (c *caution) skips() bool {
+	skips := c.skip > 0
+	c.skip = max(c.skip-1, 0)
+	return skips
+}
+
+func (c *caution) judge(paid bool) {
+	if paid {
+		c.wariness /= 2
+	} else {
+		c.wariness = min(2*c.wariness+1, mostLoansSkipped)
+		c.skip = c.wariness
+	}
 }
 
 type loan struct {
 	Pages span
 	// At the home.
-	borrower node.ID
-	recalled bool
+	borrower           node.ID
+	recalled, enclosed bool
 	// At the borrower: the owner epoch of the last page, and whether the range has been unmapped.
 	ownerEpoch uint64
 	Unmapped   bool
@@ -67,19 +87,22 @@ func (p protected) Install(n *node.Node) {
 	for _, g := range p.Pages {
 		g.Install(n)
 	}
-	if a := Of(n).arena(p.Mapping.Arena); a != nil && p.Lent {
-		a.openLoan(loan{Pages: pages, ownerEpoch: p.Pages[len(p.Pages)-1].OwnerEpoch})
-	} else if a != nil && p.Lasting {
-		a.openLoan(loan{Pages: pages, Lasting: true, Prot: p.Mapping.Mapping.Prot})
+	if a := Of(n).arena(p.Mapping.Arena); a != nil && (p.Lent || p.Lasting) {
+		a.openLoan(loan{Pages: pages, ownerEpoch: p.Pages[len(p.Pages)-1].OwnerEpoch, Lasting: p.Lasting, Prot: p.Mapping.Mapping.Prot})
+		if s := a.pages.space; !slices.Contains(s.lenders, a) {
+			s.lenders = append(s.lenders, a)
+		}
 	}
 }
 
-func (a *arena) openLoan(l loan) {
+func (a *arena) keepLoans() *loans {
 	if a.loans == nil {
 		a.loans = new(loans)
 	}
-	a.loans.open = append(a.loans.open, l)
+	return a.loans
 }
+
+func (a *arena) openLoan(l loan) { a.keepLoans().open = append(a.keepLoans().open, l) }
 
 // grantProtected is for a task that has its turn, and has just protected [start, end) for another kernel.
 func (a *arena) grantProtected(t *node.Task, start, end uint64) any {
@@ -135,14 +158,7 @@ func (a *arena) worthLending(to node.ID, m *Mapping, pages span) bool {
 		}
 		filled = filled || p.frame != nil
 	}
-	switch l := a.loans; {
-	case !filled || l == nil:
-		return filled
-	case l.skip > 0:
-		l.skip--
-		return false
-	}
-	return a.hasRoomToLend()
+	return filled && (a.loans == nil || !a.loans.skips() && a.hasRoomToLend())
 }
 
 // hasRoomToLend makes room for the next loan, if there is none for this.
@@ -226,7 +242,7 @@ func (a *arena) endLoans(pages span) (ended []loan) {
 		over := l.Unmapped || l.usedUp() || l.Pages.overlaps(pages)
 		if over {
 			ended = append(ended, loan{Pages: l.Pages, Unmapped: l.Unmapped, Reserve: l.Reserve, Opened: l.Opened, Lasting: l.Lasting, Used: l.Used, Prot: l.Prot})
-			if l.Lasting {
+			if l.Lasting && !l.Unmapped {
 				a.pages.surrenderEmpty(l.Pages)
 			}
 			if failpoint.On(failpoint.ForgetOpenedReserve) {
@@ -243,7 +259,7 @@ func (a *arena) unmapBorrowed(pages span) bool {
 	if a.loans == nil || a.pages.atHome() {
 		return false
 	}
-	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Pages == pages && !l.Reserve && !l.Lasting })
+	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Pages == pages && !l.Reserve && !l.Unmapped })
 	if i < 0 {
 		return false
 	}
@@ -275,21 +291,25 @@ func (a *arena) takeBack(ended []loan) {
 	l := a.loans
 	for _, back := range ended {
 		i := slices.IndexFunc(l.open, func(open loan) bool { return open.Pages == back.Pages })
+		if l.open[i].enclosed {
+			l.enclosures.judge(back.Unmapped)
+		}
 		l.open = slices.Delete(l.open, i, i+1)
 		start, end := back.Pages.First<<pageShift, back.Pages.End<<pageShift
 		if back.Reserve {
 			a.takeBackReserve(back)
-		} else if back.Lasting {
-			a.takeBackLasting(back)
 		} else if back.Unmapped {
 			l.repeats.forget(back.Pages)
-			l.wariness /= 2
+			l.judge(true)
+			a.noteTakenOver(back.Pages)
 			a.pages.dropLines(recallRange{Spans: [2]span{back.Pages}, Pages: discardPages})
 			a.remove(start, end)
 			a.pages.drop(back.Pages)
+		} else if back.Lasting {
+			a.takeBackLasting(back)
 		} else {
-			l.wariness = min(2*l.wariness+1, mostLoansSkipped)
-			l.skip, a.find(start).lent = l.wariness, false
+			l.judge(false)
+			a.find(start).lent = false
 		}
 		l.ended.WakeAll()
 	}

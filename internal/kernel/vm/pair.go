@@ -77,7 +77,7 @@ func (r askPartner) Serve(t *node.Task) (any, error) {
 	if err := o.memory.holds.wait(t, r.Page); err != nil {
 		return nil, err
 	}
-	return o.pass(r.Page.Index, away), nil
+	return o.passWithEnclosures(t, r.Page.Index, away), nil
 }
 
 type passRefused struct{ Page pageKey }
@@ -103,18 +103,19 @@ func (r askBack) Serve(t *node.Task) (any, error) {
 	if p := o.pages.get(r.Page.Index); p.stay != guest || p.partner != t.From {
 		return nil, nil
 	}
-	if !r.Urgent {
-		if err := o.memory.holds.wait(t, r.Page); err != nil {
-			return nil, err
-		}
+	if r.Urgent {
+		return o.pass(r.Page.Index, notPassed), nil
 	}
-	return o.pass(r.Page.Index, notPassed), nil
+	if err := o.memory.holds.wait(t, r.Page); err != nil {
+		return nil, err
+	}
+	return o.passWithEnclosures(t, r.Page.Index, notPassed), nil
 }
 
 // pass gives a page up to the partner, and leaves its record here as it is told.
 func (o *Object) pass(index uint64, left stay) pagePassed {
 	p := o.pages.at(index)
-	passed := pagePassed{pageKey{o.id, index}, o.memory.node.ID, p.frame.data(), left == notPassed}
+	passed := pagePassed{Page: pageKey{o.id, index}, From: o.memory.node.ID, Data: p.frame.data(), Back: left == notPassed}
 	o.demote(index, p, absent)
 	p.stay, o.paired = left, true
 	return passed
@@ -126,6 +127,9 @@ type pagePassed struct {
 	From node.ID
 	Data []byte
 	Back bool
+	// See enclose.go.
+	Enclosed []protected
+	Ended    []loansEnded
 }
 
 func (g pagePassed) Install(n *node.Node) {
@@ -143,6 +147,12 @@ func (g pagePassed) Install(n *node.Node) {
 		p.stay = notPassed
 	}
 	n.Counters.PageTransfers++
+	for _, ended := range g.Ended {
+		ended.Deliver(n, g.From)
+	}
+	for _, loan := range g.Enclosed {
+		loan.Install(n)
+	}
 	if o.arrivals.Waiting() {
 		n.Spawn(wakeLater{&o.arrivals})
 	}

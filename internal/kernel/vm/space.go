@@ -28,7 +28,10 @@ type Space struct {
 	fetched    int64  // pages, since TakeFetched
 	divided    uint64 // pages, since TakeDivided
 	tour       tour
-	watched    bool
+	lenders    []*arena // the arenas that may have lent this kernel a range
+	// handsOver says that another kernel has unmapped a small range of this one's.
+	handsOver bool
+	watched   bool
 	// countsFetches says that its threads are modelled (fetched.go).
 	countsFetches bool
 	frozen        bool
