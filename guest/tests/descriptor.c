@@ -93,6 +93,39 @@ CASE(limit_on_descriptors) {
     OK(close(39));
 }
 
+static void *create_far_from_both_homes(void *turns) {
+    char name[32];
+    for (long turn = 0; turn < (long)turns; turn++) {
+        on_cpu(2 + turn % 2);
+        sprintf(name, "far/%ld.new", turn * 7919);
+        CHECK_ERR(open("far/old", O_WRONLY | O_CREAT | O_EXCL, 0600), EEXIST);
+        CHECK_ERR(open("far/none/f", O_WRONLY | O_CREAT, 0600), ENOENT);
+        int fd = OK(open(name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+        CHECK(fd == 39 && fcntl(fd, F_GETFD) == FD_CLOEXEC);
+        OK(unlink(name));
+        on_cpu(3 - turn % 2);
+        CHECK_ERR(open("far/new", O_WRONLY | O_CREAT, 0600), EMFILE);
+        CHECK_ERR(open("far/old", O_WRONLY | O_CREAT | O_TRUNC, 0600), EMFILE);
+        CHECK_ERR(open("far/none/f", O_WRONLY | O_CREAT, 0600), EMFILE);
+        OK(close(fd));
+    }
+    return NULL;
+}
+
+CASE(a_far_create_with_no_descriptor_changes_nothing) {
+    struct stat old;
+    EXITS(CHILD(1, OK(mkdir("far", 0700)); new_file("far/old", "text")), 0);
+    on_cpu(0);
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){40, 40}));
+    while (OK(dup(1)) < 38) {}
+    join_thread(start_thread(create_far_from_both_homes, 12));
+    CHECK_ERR(access("far/new", F_OK), ENOENT);
+    OK(stat("far/old", &old));
+    CHECK_EQ(old.st_size, 4);
+    OK(unlink("far/old"));
+    OK(rmdir("far"));
+}
+
 /* Each copy of this table is 16 MiB, which a kernel must count and refuse. */
 CHIP_CASE(huge_tables_harm_nobody_else) {
     enum { MOST = 1 << 20 };

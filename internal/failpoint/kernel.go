@@ -6,6 +6,8 @@ const (
 	StayFresh Name = "StayFresh"
 	// ForgetAside frees the descriptors that are set aside in a block which comes back.
 	ForgetAside Name = "ForgetAside"
+	// KeepForgoneBlock takes in a block that comes with an escort, though it has been given back ahead.
+	KeepForgoneBlock Name = "KeepForgoneBlock"
 	// CloseBelowBlock closes below the block that open is served from, with no recall.
 	CloseBelowBlock Name = "CloseBelowBlock"
 	// ReuseDelegatedDescriptor gives out a descriptor that is delegated.

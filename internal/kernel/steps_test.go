@@ -49,7 +49,7 @@ var (
 		{"reserve", lenders}, {"pair", partners}, {"stream", lenders}, {"mode", lenders}, {"name", lenders}, {"offer", lenders}, {"vacancy", lenders}, {"series", rovers},
 		{"aside", lenders}, {"brief", lenders}, {"prefix", append(lenders, role{"new shard", 2})}, {"run", lenders}, {"reliance", reliers}, {"stores", lenders}, {"scan", lenders}, {"watch", append(lenders, role{"bystander", 2})},
 		{"allowance", []role{{"borrower", 1}, {"first lender", 2}, {"second lender", 3}, {"third lender", 0}}}, {"atomic", []role{{"home", 0}, {"asker", 1}}},
-		{"lodging", partners}, {"advance", lenders}, {"reliance-slow", reliers[:1]}, {"reliance-slower", reliers[:1]},
+		{"lodging", partners}, {"enclosure", partners}, {"escort", append(lenders, role{"shard", 2})}, {"advance", lenders}, {"reliance-slow", reliers[:1]}, {"reliance-slower", reliers[:1]},
 	}
 )
 
@@ -62,7 +62,7 @@ var farShard = map[string]time.Duration{"reliance-slow": 20 * time.Millisecond, 
 
 // shows has a kind of message that some scenes must have between their stamps, or the short cut was not taken.
 var shows = map[string]string{"aside": "caps.recallBlock", "brief": "caps.blockReturned", "prefix": "*fs.moveLent", "run": "vm.acquireRun", "stores": "fs.unprotect", "allowance": "kernel.askLoan", "atomic": "*vm.remoteAtomic",
-	"lodging": "caps.leaving", "advance": "caps.recallAdvance"}
+	"lodging": "caps.leaving", "advance": "caps.recallAdvance", "escort": "*caps.escortBack", "enclosure": "vm.loansEnded"}
 
 // config is the chip that a scene needs.
 func (s scene) config(guest *program) node.Config {

@@ -38,7 +38,7 @@ func TestAShortCutIsCountedUnlessItIsOff(t *testing.T) {
 	for scene, cut := range map[string]tuning.Switch{
 		"brief": tuning.BriefBlocks, "loan": tuning.RangeLoans, "reserve": tuning.Reserves, "pair": tuning.Pairs,
 		"stream": tuning.StreamLoans, "name": tuning.NameLoans, "offer": tuning.Offers, "vacancy": tuning.Vacancies, "run": tuning.Runs,
-		"scan": tuning.Scans, "lodging": tuning.Lodging, "advance": tuning.Advances,
+		"scan": tuning.Scans, "lodging": tuning.Lodging, "advance": tuning.Advances, "escort": tuning.Escorts, "enclosure": tuning.Enclosures,
 	} {
 		for _, off := range []tuning.Set{0, tuning.SetOf(cut)} {
 			board, config := tuning.Without(off), guest.config(sceneKernels, 0)

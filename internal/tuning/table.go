@@ -23,6 +23,7 @@ const (
 	ExcusedCloses               // caps/remove.go: a caller gives up a descriptor first, and is not recalled
 	Blocks                      // caps/delegate.go: a kernel is given descriptors to fill and close alone
 	BriefBlocks                 // caps/brief.go: a kernel is given those that it has just opened, to close alone
+	Escorts                     // caps/escort.go: a create sets its descriptor aside on its way to the name's shard
 	NewsOfRevokes               // caps/revoked.go: a kernel asks to be told of a revoke
 	StreamLoans                 // caps/readahead.go: a stream's bytes are lent to its reader
 	ReplyLoans                  // caps/reply.go: a reply is lent to the kernel that has just asked
@@ -90,6 +91,7 @@ var names = [count]string{
 	ExcusedCloses:    "excused-closes",
 	Blocks:           "blocks",
 	BriefBlocks:      "brief-blocks",
+	Escorts:          "escorts",
 	NewsOfRevokes:    "news-of-revokes",
 	StreamLoans:      "stream-loans",
 	ReplyLoans:       "reply-loans",

@@ -3,6 +3,7 @@
 // Kernel 0 is home to a table of three descriptors. A thread on each of three kernels opens, derives, closes and creates. A create
 // sets a descriptor aside, and later fills or frees it. The home may answer any call from afar but a close with a block of one descriptor,
 // and a holder may give its block back at any time. Messages keep their order on each link. The model keeps the one table that Linux would have, and changes it where a call takes effect.
+// The answer to a create that is escorted (escort.go) comes by way of another kernel, and so in no order with the home's other messages.
 //
 // Safety: open and create give the lowest free descriptor of that table, derive a free one, either fails only if there is none, and close finds
 // what is there. Progress: when nothing more can happen, every call has returned.
@@ -40,6 +41,12 @@ const (
 	StayFresh
 	// LowestAboveBrief gives a block for open above a brief one.
 	LowestAboveBrief
+	// IgnoreEarlyRecall drops the recall of a block that is still on its way with an escort.
+	IgnoreEarlyRecall
+	// KeepForgone takes such a block in, though it has been given back ahead.
+	KeepForgone
+	// ForgoAny takes the recall of any escorted block for that of the one that is on its way.
+	ForgoAny
 )
 
 const (
@@ -75,6 +82,8 @@ const (
 type message struct {
 	kind kind
 	fd   uint8
+	// escort numbers a create that is escorted, and is in the recall of its block.
+	escort uint8
 }
 
 // A set holds descriptors, one bit each.
@@ -93,10 +102,14 @@ type state struct {
 	up, down [kernels][6]message
 	// filled are the slots that each kernel has: the home's own, and those of a holder's blocks.
 	filled, aside, held, heldLowest, heldTaken [kernels]set
+	// expects is the escort that a kernel has out, and detour the answer to that. forgone says that its block has been recalled already.
+	expects [kernels]uint8
+	detour  [kernels]message
+	forgone [kernels]bool
 
 	// At the home:
 	serving                  [kernels]message
-	holder                   [descriptors]uint8
+	holder, escort           [descriptors]uint8
 	lowest, taken, recalling set
 	// fresh are the brief blocks that the home has given since anybody last heard anything.
 	fresh set
@@ -111,13 +124,16 @@ func (v Variant) next(x *search.Stepper[state]) {
 			v.begin(x, k, message{kind: open}, "open")
 			v.begin(x, k, message{kind: derive}, "derive")
 			v.begin(x, k, message{kind: create}, "create")
+			if k == 1 { // the others are alike
+				v.begin(x, k, message{kind: create, escort: x.From.begun + 1}, "an escorted create")
+			}
 			for fd := range uint8(descriptors) {
-				v.begin(x, k, message{closing, fd}, "close")
+				v.begin(x, k, message{kind: closing, fd: fd}, "close")
 			}
 		}
 		if fd := x.From.filling[k]; fd != 0 {
-			x.Try(search.Step{Format: "kernel %d has made its file", A: k}, func(s *state) { s.endCreate(k, message{fill, fd - 1}) })
-			x.Try(search.Step{Format: "kernel %d fails to make its file", A: k}, func(s *state) { s.endCreate(k, message{free, fd - 1}) })
+			x.Try(search.Step{Format: "kernel %d has made its file", A: k}, func(s *state) { s.endCreate(k, message{kind: fill, fd: fd - 1}) })
+			x.Try(search.Step{Format: "kernel %d fails to make its file", A: k}, func(s *state) { s.endCreate(k, message{kind: free, fd: fd - 1}) })
 		}
 		for fd := range uint8(descriptors) {
 			if x.From.held[k].has(fd) {
@@ -128,6 +144,9 @@ func (v Variant) next(x *search.Stepper[state]) {
 			if m.kind != none && place == 0 || m.kind == recall && v == RecallOvertakes {
 				x.Try(search.Step{Format: "kernel %d hears from the home", A: k}, func(s *state) { v.hear(s, k, search.Take(s.down[k][:], place)) })
 			}
+		}
+		if x.From.detour[k].kind != none {
+			x.Try(search.Step{Format: "kernel %d has its escort back", A: k}, func(s *state) { v.endEscort(s, k) })
 		}
 		if x.From.up[k][0].kind != none {
 			x.Try(search.Step{Format: "the home hears from kernel %d", A: k}, func(s *state) { v.receive(s, k, search.Take(s.up[k][:], 0)) })
@@ -171,7 +190,7 @@ func (v Variant) begin(x *search.Stepper[state], k uint8, call message, name str
 			s.busy[k], s.filling[k] = true, fd+1
 		}
 	default:
-		s.busy[k] = true
+		s.busy[k], s.expects[k] = true, call.escort
 		search.Push(s.up[k][:], call)
 	}
 	x.Emit(search.Step{Format: "kernel %d begins %s %d", A: k, B: call.fd, Word: name}, fault)
@@ -230,7 +249,7 @@ func (s *state) empty(k, fd uint8) string {
 }
 
 func (v Variant) giveUp(s *state, k, fd uint8) {
-	m := message{returned, fd}
+	m := message{kind: returned, fd: fd}
 	if s.filled[k].has(fd) {
 		m.kind = returnedFilled
 	} else if s.aside[k].has(fd) && v != ForgetAside {
@@ -249,7 +268,11 @@ func (v Variant) hear(s *state, k uint8, m message) {
 	v.age(s)
 	switch m.kind {
 	case recall:
-		if s.held[k].has(m.fd) {
+		early := m.escort != 0 && s.expects[k] != 0 && (m.escort == s.expects[k] || v == ForgoAny)
+		if early && v != IgnoreEarlyRecall {
+			s.forgone[k] = true
+			search.Push(s.up[k][:], message{kind: returnedAside, fd: m.fd})
+		} else if s.held[k].has(m.fd) {
 			v.giveUp(s, k, m.fd)
 		}
 	case done:
@@ -267,6 +290,15 @@ func (v Variant) hear(s *state, k uint8, m message) {
 	case takenBlock:
 		s.heldTaken[k] |= bit
 	}
+}
+
+func (v Variant) endEscort(s *state, k uint8) {
+	answer := s.detour[k]
+	if s.forgone[k] && answer.kind != done && v != KeepForgone {
+		answer.kind = setAside
+	}
+	s.expects[k], s.detour[k], s.forgone[k] = 0, message{}, false
+	v.hear(s, k, answer)
 }
 
 func (v Variant) age(s *state) {
@@ -289,7 +321,7 @@ func (v Variant) receive(s *state, k uint8, m message) {
 	}
 	s.taken &^= 1 << m.fd
 	s.fresh &^= 1 << m.fd
-	s.holder[m.fd] = home
+	s.holder[m.fd], s.escort[m.fd] = home, 0
 	s.lowest &^= 1 << m.fd
 	s.recalling &^= 1 << m.fd
 }
@@ -299,7 +331,7 @@ func (s *state) reclaim(fds set) bool {
 	for fd := range uint8(descriptors) {
 		if (fds & s.out() &^ s.recalling).has(fd) {
 			s.recalling |= 1 << fd
-			search.Push(s.down[s.holder[fd]][:], message{recall, fd})
+			search.Push(s.down[s.holder[fd]][:], message{recall, fd, s.escort[fd]})
 		}
 	}
 	return fds&s.out() == 0
@@ -341,7 +373,7 @@ func (v Variant) serve(s *state, k uint8, offer kind) (fault string) {
 		}
 	case call.kind == derive && offer == block && vacant != 0:
 		fd = uint8(bits.Len8(uint8(vacant)) - 1)
-		fault, answer, s.holder[fd] = s.take(derive, fd), message{block, fd}, k
+		fault, answer, s.holder[fd] = s.take(derive, fd), message{kind: block, fd: fd}, k
 	case call.kind == derive && offer == none && vacant != 0:
 		fd = (^vacant).lowestFree()
 		fault = s.take(derive, fd)
@@ -357,8 +389,12 @@ func (v Variant) serve(s *state, k uint8, offer kind) (fault string) {
 			answer = s.place(k, call.kind, fd, offer)
 		}
 	}
-	s.serving[k] = message{}
-	search.Push(s.down[k][:], answer)
+	if s.serving[k] = (message{}); call.escort == 0 || answer.kind == done {
+		s.expects[k] = 0
+		search.Push(s.down[k][:], answer)
+	} else if s.detour[k] = answer; answer.kind != setAside {
+		s.escort[answer.fd] = call.escort
+	}
 	return fault
 }
 
@@ -367,18 +403,18 @@ func (s *state) place(k uint8, call kind, fd uint8, offer kind) message {
 	switch {
 	case offer == lowestBlock:
 		if s.holder[fd], s.lowest = k, s.lowest|1<<fd; call == create {
-			return message{lowestAside, fd}
+			return message{kind: lowestAside, fd: fd}
 		}
-		return message{lowestBlock, fd}
+		return message{kind: lowestBlock, fd: fd}
 	case offer == block && call == open:
 		s.holder[fd], s.fresh = k, s.fresh|1<<fd
-		return message{briefBlock, fd}
+		return message{kind: briefBlock, fd: fd}
 	case offer == block && call == create:
 		s.holder[fd], s.taken = k, s.taken|1<<fd
-		return message{takenBlock, fd}
+		return message{kind: takenBlock, fd: fd}
 	}
 	if s.occupy(home, call, fd); call == create {
-		return message{setAside, fd}
+		return message{kind: setAside, fd: fd}
 	}
 	return message{kind: done}
 }

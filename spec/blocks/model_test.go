@@ -13,6 +13,7 @@ func TestWrongVariantsFail(t *testing.T) {
 		"skip blocks": SkipBlocks, "close below": CloseBelow, "open anywhere": OpenAnywhere, "recall overtakes": RecallOvertakes,
 		"free what is taken": FreeTakenHere, "taken is empty": TakenIsEmpty, "forget aside": ForgetAside,
 		"stay fresh": StayFresh, "lowest above brief": LowestAboveBrief,
+		"ignore an early recall": IgnoreEarlyRecall, "keep what is forgone": KeepForgone, "forgo any": ForgoAny,
 	} {
 		t.Run(name, func(t *testing.T) { searchtest.Fails(t, Check(variant)) })
 	}

@@ -22,15 +22,25 @@ func (tb *Table) SetAside(t *node.Task, ask *node.Ask, limit uint64) (int, error
 			ask.Settle(fd)
 			return fd, nil
 		}
-		tb.shed(func(b *block) bool { return b.holdsUpOpens() || b.kind == taken && b.aside == 0 })
-		request = &setAside{limit: bound(limit)}
+		request = tb.newSetAside(limit)
 	}
 	answer, err := atHome[any](t, ask, tb, request)
+	return descriptorIn(answer), err
+}
+
+// newSetAside returns a request, which must be sent in this step.
+func (tb *Table) newSetAside(limit uint64) *setAside {
+	tb.shed(func(b *block) bool { return b.holdsUpOpens() || b.kind == taken && b.aside == 0 })
+	return &setAside{limit: bound(limit)}
+}
+
+// descriptorIn is for the answer to a setAside.
+func descriptorIn(answer any) int {
 	if grant, delegated := answer.(*blockGrant); delegated {
-		return grant.span.first, nil
+		return grant.span.first
 	}
 	fd, _ := answer.(int)
-	return fd, err
+	return fd
 }
 
 func (tb *Table) setAsideAtOnce(limit int) (int, bool) {

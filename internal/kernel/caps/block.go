@@ -186,16 +186,19 @@ func (tb *Table) sendReturns() {
 	tb.returning = nil
 }
 
-// recallBlock may cross the block, if that was given up unasked. It cannot meet a later grant of the same
-// descriptors, which would follow it on the same channel.
+// recallBlock may cross the block, if that was given up unasked. It can meet a later grant of the same
+// descriptors only if that has come with an escort, and the block is then given up unasked.
 type recallBlock struct {
-	table node.Name
-	first int
+	table  node.Name
+	first  int
+	escort uint64 // with which the block was sent, or 0
 }
 
 func (r recallBlock) Deliver(n *node.Node, _ node.ID) {
 	if tb := part.Of(n).tables[r.table]; tb != nil {
-		tb.giveUp(func(b *block) bool { return b.first == r.first })
+		if !tb.forgo(r) {
+			tb.giveUp(func(b *block) bool { return b.first == r.first })
+		}
 		tb.sendReturns()
 	}
 }

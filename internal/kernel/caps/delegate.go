@@ -52,6 +52,7 @@ type delegations struct {
 type delegation struct {
 	span
 	holder   node.ID
+	escort   uint64 // see recallBlock
 	recalled bool
 	// swept says that it was recalled with all the others, as for a fork, and not because anybody wanted it.
 	swept bool
@@ -98,7 +99,7 @@ func (tb *Table) reclaim(t *node.Task, first, last int) error {
 		if b := &blocks[i]; !b.recalled {
 			b.recalled, b.swept = true, first == 0 && last == MaxDescriptors
 			d.recalling++
-			t.Node.Tell(b.holder, recallBlock{tb.name, b.first})
+			t.Node.Tell(b.holder, recallBlock{tb.name, b.first, b.escort})
 		}
 		err = node.ErrWait
 	}

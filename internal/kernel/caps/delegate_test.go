@@ -246,6 +246,11 @@ func (p plainTable) open(fd int) Cap {
 }
 
 func (r *rig) setAside(on node.ID, limit int) *nodetest.Call {
+	if r.escorts != nil {
+		if call := r.escorts(on, limit); call != nil {
+			return call
+		}
+	}
 	return r.Start(on, func(t *node.Task, ask *node.Ask) (any, error) { return r.tables[on].SetAside(t, ask, uint64(limit)) })
 }
 
@@ -384,46 +389,50 @@ func explain(p plainTable, trials []trial) (outcomes []plainTable) {
 // Up to three kernels make a call at once. A close of many descriptors is not atomic, on Linux either, so it is made alone.
 func TestDelegatedDescriptorsAreLinearizable(t *testing.T) {
 	for seed := range seeds.Each(300) {
-		r, random := newRig(t, 4), rand.New(rand.NewPCG(seed, 0))
-		r.span()
-		possible, on := []plainTable{{}}, node.ID(1)
-		for round := range 200 {
-			if random.IntN(8) == 0 {
-				on = node.ID(random.IntN(4))
-			}
-			if d := r.tables[0].delegated; d != nil {
-				d.deriving.wariness, d.opening.wariness, d.closing.wariness = 0, 0, -leastCloses*int(seed%2)
-			}
-			calls := max(1, random.IntN(8)-4)
-			trials := []trial{r.try(on, random, possible[0], calls == 1)}
-			for len(trials) < calls {
-				for random.IntN(2) == 0 && r.DeliverAny(random) {
-				}
-				trials = append(trials, r.try(node.ID(random.IntN(4)), random, possible[0], false))
-			}
-			for slices.ContainsFunc(trials, func(x trial) bool { return !x.call.Done }) {
-				if !r.DeliverAny(random) && !r.pass(node.Second) {
-					t.Fatalf("seed %d, round %d: a call never ended", seed, round)
-				}
-			}
-			var next []plainTable
-			for _, p := range possible {
-				for _, outcome := range explain(p, trials) {
-					if !slices.ContainsFunc(next, func(q plainTable) bool { return maps.Equal(q, outcome) }) {
-						next = append(next, outcome)
-					}
-				}
-			}
-			if next == nil {
-				t.Fatalf("seed %d, round %d: no order of %d calls explains them; the first: %v", seed, round, len(trials), trials[0].check(possible[0]))
-			}
-			possible = next
-		}
-		for len(r.creations) > 0 {
-			r.tryFill(false)
-		}
-		r.pass(node.Second)
-		r.Settle()
-		r.end()
+		newRig(t, 4).requireLinearizable(seed)
 	}
+}
+
+func (r *rig) requireLinearizable(seed uint64) {
+	t, random := r.t, rand.New(rand.NewPCG(seed, 0))
+	r.span()
+	possible, on := []plainTable{{}}, node.ID(1)
+	for round := range 200 {
+		if random.IntN(8) == 0 {
+			on = node.ID(random.IntN(4))
+		}
+		if d := r.tables[0].delegated; d != nil {
+			d.deriving.wariness, d.opening.wariness, d.closing.wariness = 0, 0, -leastCloses*int(seed%2)
+		}
+		calls := max(1, random.IntN(8)-4)
+		trials := []trial{r.try(on, random, possible[0], calls == 1)}
+		for len(trials) < calls {
+			for random.IntN(2) == 0 && r.DeliverAny(random) {
+			}
+			trials = append(trials, r.try(node.ID(random.IntN(4)), random, possible[0], false))
+		}
+		for slices.ContainsFunc(trials, func(x trial) bool { return !x.call.Done }) {
+			if !r.DeliverAny(random) && !r.pass(node.Second) {
+				t.Fatalf("seed %d, round %d: a call never ended", seed, round)
+			}
+		}
+		var next []plainTable
+		for _, p := range possible {
+			for _, outcome := range explain(p, trials) {
+				if !slices.ContainsFunc(next, func(q plainTable) bool { return maps.Equal(q, outcome) }) {
+					next = append(next, outcome)
+				}
+			}
+		}
+		if next == nil {
+			t.Fatalf("seed %d, round %d: no order of %d calls explains them; the first: %v", seed, round, len(trials), trials[0].check(possible[0]))
+		}
+		possible = next
+	}
+	for len(r.creations) > 0 {
+		r.tryFill(false)
+	}
+	r.pass(node.Second)
+	r.Settle()
+	r.end()
 }

@@ -42,6 +42,8 @@ type rig struct {
 	tables    []*Table
 	creations []creation
 	now       int64
+	// escorts, if it is set, may set a descriptor aside.
+	escorts func(on node.ID, limit int) *nodetest.Call
 }
 
 func newRig(t testing.TB, kernels int) *rig {

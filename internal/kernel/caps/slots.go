@@ -140,9 +140,14 @@ func atHome[Answer any](t *node.Task, ask *node.Ask, tb *Table, c change) (Answe
 	if tb.atHome() {
 		return here[Answer](t, ask, tb, c)
 	}
+	return node.Do[Answer](t, ask, tb.name.Home, tb.requestFromAfar(c))
+}
+
+// requestFromAfar takes along the blocks that this step has given up.
+func (tb *Table) requestFromAfar(c change) *tableRequest {
 	request := &tableRequest{name: tb.name, change: c, returned: tb.returning}
 	tb.returning = nil
-	return node.Do[Answer](t, ask, tb.name.Home, request)
+	return request
 }
 
 // here begins a change that this kernel can serve: it is the home, or holds the block.

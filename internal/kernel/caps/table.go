@@ -35,6 +35,7 @@ type Table struct {
 
 	// If it is attached:
 	blocks    []*block
+	escorts   []*Escort       // that are out
 	returning []blockReturned // within a step: see giveUp
 	copies    map[int]Cap
 	closing   map[int]int // how many closes of each descriptor are on their way home

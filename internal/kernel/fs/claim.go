@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
@@ -18,16 +19,22 @@ type place struct {
 
 // changePlace has a request served by the shard of a name. build makes it, once for each attempt.
 func changePlace[Answer any](t *node.Task, ask *node.Ask, dir Ref, name string, build func(place) node.Request) (Answer, error) {
+	return changePlaceWith[Answer](t, ask, nil, dir, name, build)
+}
+
+// changePlaceWith is changePlace for a request that takes an escort along, if that has yet to set out.
+// Later messages may then overtake the request, so it cannot say that the name's grants have been dropped.
+func changePlaceWith[Answer any](t *node.Task, ask *node.Ask, escort *caps.Escort, dir Ref, name string, build func(place) node.Request) (Answer, error) {
 	s := part.Of(t.Node)
 	for {
 		var home node.ID
 		var request node.Request
 		if !ask.Begun() {
 			home = s.route(t.Node, dir, name)
-			request = build(place{dir, name, s.dropName(dir, name)})
+			request = build(place{dir, name, s.dropName(dir, name) && !escort.IsIdle()})
 			s.giveBackFor(t.Node, lender{dir.Inode, home}, name, request)
 		}
-		answer, err := node.Do[Answer](t, ask, home, request)
+		answer, err := caps.DoEscorted[Answer](t, ask, escort, home, request)
 		if err != errSpread {
 			return answer, err
 		}

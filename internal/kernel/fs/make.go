@@ -103,6 +103,11 @@ func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
 		if p.finder.ask.Begun() {
 			return p.takenOr(t, abi.ENOSPC)
 		}
+		if !p.mayEscort(n) {
+			if err := p.awaitDescriptor(t); err != nil {
+				return Entry{}, err
+			}
+		}
 		if err := p.makeFile(t, file); err == node.ErrWait {
 			return Entry{}, err
 		} else if err != nil {

@@ -47,6 +47,9 @@ func (p *Path) open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			tellOpen(t.Node, p.found.Ref)
 			return p.ticket(t.Node, file.begin(t.Node, accessOf(flags)), flags), nil
 		}
+		if err := p.awaitDescriptor(t); err != nil {
+			return caps.Ticket{}, err
+		}
 		if ticket, err := p.openHeld(t, flags); !p.stale(err) {
 			return ticket, err
 		}

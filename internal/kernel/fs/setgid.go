@@ -100,7 +100,7 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 		if wantsGrant && !p.ask.Begun() {
 			s.asking++
 		}
-		answer, err := changePlace[added](t, &p.ask, p.dir, p.name, func(at place) node.Request {
+		answer, err := changePlaceWith[added](t, &p.ask, p.caller.escort, p.dir, p.name, func(at place) node.Request {
 			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: p.group, Temporary: wantsGrant}
 			if v := at.Dir.Volume; v.Kind == Live {
 				in := s.inodes.Look(e.Inode)

@@ -37,7 +37,10 @@ type Ask struct {
 func (a *Ask) Begun() bool { return a.answered || a.local != nil || a.remote != nil }
 
 // Settle stands in for a request that its asker has served in passing. Do returns the answer from then on.
-func (a *Ask) Settle(answer any) { *a = Ask{answered: true, answer: answer} }
+func (a *Ask) Settle(answer any) { a.Conclude(answer, nil) }
+
+// Conclude is Settle for a request that may have failed.
+func (a *Ask) Conclude(answer any, err error) { *a = Ask{answered: true, answer: answer, err: err} }
 
 // Pending reports whether the request has left its task, and has no answer yet.
 func (a *Ask) Pending() bool { return a.remote != nil && !a.remote.answered }

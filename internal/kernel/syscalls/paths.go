@@ -114,6 +114,7 @@ type openState struct {
 	ticket caps.Ticket
 	// The rest is for an open that may change its file.
 	aside   node.Ask
+	escort  *caps.Escort // in place of that
 	opened  bool
 	failure error
 }
@@ -144,11 +145,7 @@ func (s *openState) open(c *Call, flags uint32) (caps.Ticket, error) {
 
 // openToChange sets the descriptor aside first, so that an open which fails for want of one has made or emptied nothing.
 func (s *openState) openToChange(c *Call, flags uint32) (uint64, error) {
-	limit, err := c.descriptorLimit(&s.aside)
-	if err != nil {
-		return 0, err
-	}
-	fd, err := c.Files().SetAside(c.Task, &s.aside, limit)
+	fd, err := s.setAside(c, flags)
 	if err != nil {
 		return 0, err
 	}
@@ -158,10 +155,33 @@ func (s *openState) openToChange(c *Call, flags uint32) (uint64, error) {
 		}
 		s.opened, s.failure = true, err
 	}
+	if s.escort != nil {
+		if fd, err = s.escort.SetAside(c.Task); err != nil {
+			return 0, err
+		}
+	}
 	if err := c.Files().Fill(c.Task, &c.Ask, fd, flags&abi.O_CLOEXEC != 0, s.ticket); err != nil {
 		return 0, err
 	}
 	return uint64(fd), s.failure
+}
+
+// setAside may leave that to the open, by giving it an escort.
+func (s *openState) setAside(c *Call, flags uint32) (int, error) {
+	if s.escort != nil {
+		return 0, nil
+	}
+	limit, err := c.descriptorLimit(&s.aside)
+	if err != nil {
+		return 0, err
+	}
+	if !s.aside.Begun() && s.path.TakesEscort(flags) {
+		if s.escort = c.Files().NewEscort(limit); s.escort != nil {
+			s.path.GiveEscort(s.escort)
+			return 0, nil
+		}
+	}
+	return c.Files().SetAside(c.Task, &s.aside, limit)
 }
 
 const statFlags = abi.AT_SYMLINK_NOFOLLOW | abi.AT_EMPTY_PATH | abi.AT_NO_AUTOMOUNT | abi.AT_STATX_SYNC_TYPE

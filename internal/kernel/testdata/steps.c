@@ -258,6 +258,30 @@ static void recall_what_was_set_aside(void) {
     CHECK_EQ(fd, told[1] + 1);
 }
 
+/* The directory is a third kernel's, so the create goes there by way of the table's home, and the answer comes straight back. */
+static void *create_by_way_of_the_home(void *unused) {
+    on_cpu(HOLDER);
+    int telling = told[1];
+    begin();
+    int fd = OK(open("/tmp/far/kept", O_WRONLY | O_CREAT | O_EXCL, 0600));
+    CHECK_EQ(write(telling, &fd, sizeof fd), sizeof fd);
+    for (;;) pause();
+}
+
+/* The home's looks recall the descriptor wherever it has got to. */
+static void recall_from_an_escort(void) {
+    int fd;
+    EXITS(CHILD(HOLDER + 1, OK(mkdir("/tmp/far", 0700))), 0);
+    start_thread(create_by_way_of_the_home, 0);
+    while (OK(poll(&(struct pollfd){.fd = told[0], .events = POLLIN}, 1, 1)) == 0) fcntl(told[1] + 1, F_GETFD);
+    CHECK_EQ(read(told[0], &fd, sizeof fd), sizeof fd);
+    CHECK(fd == told[1] + 1 && dup(told[1]) == fd + 1);
+    CHECK_EQ(write(fd, "x", 1), 1);
+    end();
+    CHECK_ERR(open("/tmp/far/kept", O_WRONLY | O_CREAT | O_EXCL, 0600), EEXIST);
+    OK(unlink("/tmp/far/kept"));
+}
+
 /* Two kernels take turns to make a pipe and close it, until each is left to close its own. */
 static void *pipe_and_close(void *unused) {
     int telling = told[1], ends[2];
@@ -356,6 +380,40 @@ static void recall_from_a_pair(void) {
     CHECK_EQ(write(batons[0][1], &turn, sizeof turn), sizeof turn);
     CHECK_EQ(read(told[0], &turn, sizeof turn), sizeof turn);
     CHECK_EQ(pages[0], TURNS);
+    end();
+}
+
+/* The same, but each turn swaps a region for the partner's, and unmaps that. The home then finds the last that was unmapped gone. */
+static void *trade_regions(void *which) {
+    long me = (long)which, turn;
+    on_cpu(HOLDER + me);
+    long **mailbox = (long **)pages;
+    int mine = batons[me][0], theirs = batons[!me][1], telling = told[1];
+    for (;;) {
+        CHECK_EQ(read(mine, &turn, sizeof turn), sizeof turn);
+        long *region = private_memory(2 * PAGE);
+        *region = turn;
+        if (turn == TURNS_BEFORE) begin();
+        if ((region = __atomic_exchange_n(mailbox, region, __ATOMIC_SEQ_CST))) {
+            OK(mprotect(region, 2 * PAGE, PROT_READ));
+            CHECK_EQ(*region, turn - 1);
+            OK(munmap(region, 2 * PAGE));
+        }
+        if (++turn < TURNS) CHECK_EQ(write(theirs, &turn, sizeof turn), sizeof turn);
+        else CHECK_EQ(write(telling, &region, sizeof region), sizeof region);
+    }
+}
+
+static void recall_an_enclosure(void) {
+    long turn = 0, *unmapped;
+    pages = private_memory(PAGE);
+    for (int me = 0; me < 2; me++) OK(pipe(batons[me]));
+    for (long me = 0; me < 2; me++) start_thread(trade_regions, me);
+    CHECK_EQ(write(batons[0][1], &turn, sizeof turn), sizeof turn);
+    CHECK_EQ(read(told[0], &unmapped, sizeof unmapped), sizeof unmapped);
+    CHECK_EQ(*(long *)pages[0], TURNS - 1);
+    pages = unmapped;
+    CHECK(!can_use(WRITER));
     end();
 }
 
@@ -803,6 +861,8 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "loan")) delegate(recall_a_loan);
     else if (!strcmp(argv[1], "reserve")) delegate(recall_a_reserve);
     else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
+    else if (!strcmp(argv[1], "enclosure")) delegate(recall_an_enclosure);
+    else if (!strcmp(argv[1], "escort")) delegate(recall_from_an_escort);
     else if (!strcmp(argv[1], "stream")) delegate(recall_from_a_reader);
     else if (!strcmp(argv[1], "lodging")) delegate(lodge_a_counter);
     else if (!strcmp(argv[1], "advance")) delegate(recall_an_advance);
