@@ -75,3 +75,22 @@ func TestCachedFilesKeepTheirDistancesAfterTheClockIsSetBack(t *testing.T) {
 		expect(t, "the times in a job", inside(times), want)
 	})
 }
+
+func TestTheNextJobIsToldThatItsFoldersTimesHaveMoved(t *testing.T) {
+	t.Parallel()
+	eachClock(t, func(t *testing.T, chip *rig.Chip, alone bool) {
+		dir := t.TempDir()
+		for _, step := range []struct {
+			ahead time.Duration
+			moved bool
+		}{{0, false}, {time.Hour, true}, {time.Hour, false}, {-time.Hour, true}} {
+			skew(t, chip, step.ahead)
+			job := begin(t, on(t, chip, "exec", "--dir", dir, "true"))
+			job.ends(0)
+			said := job.stderr.String()
+			if told := strings.Contains(said, "a clock has been set since this folder's last job"); told != (step.moved && !alone) {
+				t.Errorf("with the clock %v ahead the command said %q", step.ahead, said)
+			}
+		}
+	})
+}

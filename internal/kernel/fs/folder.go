@@ -52,6 +52,8 @@ type gateway struct {
 	cache    cacheQueue
 	moves    *coherence.Line
 	crowd    crowd
+	// shifts outlast their folders. The last is of the latest job.
+	shifts []knownShift
 
 	// clock orders what is asked of servers and what is heard from them.
 	clock uint64
@@ -315,6 +317,7 @@ func (r *mountFolder) Serve(t *node.Task) (any, error) {
 		err = abi.EXDEV
 	} else if err == nil {
 		g.noteIfBorrowed(f, r.mount)
+		g.noteIfShifted(f, r.mount)
 	}
 	v := f.volume()
 	v.Mount = r.mount

@@ -1,8 +1,10 @@
 package fs
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
@@ -46,6 +48,36 @@ func (g *gateway) takeShift(f *folder, shift foldermsg.Shift) {
 		}
 	}
 	f.absence.shift = shift
+}
+
+// A knownShift is the one by which the jobs of a folder have had its times.
+type knownShift struct {
+	folder foldermsg.Folder
+	shift  foldermsg.Shift
+}
+
+const (
+	mostKnownShifts = 256
+	// leastToldMove is the longest race with the host. Two comparisons of the same clocks may differ by less.
+	leastToldMove = time.Second
+)
+
+// noteIfShifted tells a new job that its folder's times have moved against the chip's own. Nothing shows which of its files
+// were dated before a clock was set, and which after, so no shift is right for all.
+func (g *gateway) noteIfShifted(f *folder, mount uint32) {
+	known := knownShift{f.name, f.absence.shift}
+	if i := slices.IndexFunc(g.shifts, func(k knownShift) bool { return k.folder == f.name }); i >= 0 {
+		if move := time.Duration(known.shift - g.shifts[i].shift).Abs(); move < leastToldMove {
+			known = g.shifts[i]
+		} else {
+			g.report(mount, "", fmt.Sprintf("a clock has been set since this folder's last job, which moved its times by %v against those in /tmp and volumes: "+
+				"begin a build afresh that has files in both", move.Round(time.Second)))
+		}
+		g.shifts = slices.Delete(g.shifts, i, i+1)
+	} else if len(g.shifts) == mostKnownShifts {
+		g.shifts = slices.Delete(g.shifts, 0, 1)
+	}
+	g.shifts = append(g.shifts, known)
 }
 
 // date fills in the dates of the message that is sent for c. If the date has been set back since c was made, an edit that came after may be dated before it.

@@ -172,7 +172,7 @@ func (a *attempt) setAttributes(f file, sets foldermsg.Attributes) error {
 		if err == unix.EACCES && a.systems.canOverride(f.status) { // the chip has checked the job's call
 			err = a.setXattrs(overridingCall, f)
 		} else if err == unix.EACCES && canWiden(f.status) {
-			err = widened(f, func() error { return a.setXattrs(plainCall, f) })
+			err = widened(f, func(set caller) error { return a.setXattrs(set, f) })
 		}
 		if err == unix.EOPNOTSUPP {
 			a.result.Note = fmt.Sprintf("the extended attributes of %s were not set, since its file system has none", a.hostPath(a.File.Path))

@@ -108,6 +108,7 @@ func (a *attempt) carryOut() error {
 			a.ledger.diverted[a.File.Handle] = diversion{Cause: unix.Errno(errnoOf(err))}
 		}
 	}
+	a.noteCrossing()
 	a.judgeDoubted()
 	if a.Number == a.ledger.BlindThrough {
 		a.judgeSuspects()

@@ -257,12 +257,7 @@ func (w *watcher) readLocked() {
 			w.overflowed = w.overflowed || err != unix.EAGAIN
 			return
 		}
-		for rest := w.buf[:n]; len(rest) >= unix.SizeofInotifyEvent; {
-			watch, mask := int32(binary.NativeEndian.Uint32(rest)), binary.NativeEndian.Uint32(rest[4:])
-			end := unix.SizeofInotifyEvent + int(binary.NativeEndian.Uint32(rest[12:]))
-			w.noteLocked(watch, mask, string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00")))
-			rest = rest[end:]
-		}
+		eachInotifyEvent(w.buf[:n], w.noteLocked)
 		if n+unix.SizeofInotifyEvent+unix.NAME_MAX+1 <= len(w.buf) { // that emptied the queue, and a busy host would never let it stay so
 			return
 		}
@@ -298,5 +293,14 @@ func (w *watcher) noteLocked(watch int32, mask uint32, name string) {
 	}
 	if mask&unix.IN_IGNORED != 0 {
 		delete(w.dirs, watch)
+	}
+}
+
+func eachInotifyEvent(read []byte, take func(watch int32, mask uint32, name string)) {
+	for len(read) >= unix.SizeofInotifyEvent {
+		watch, mask := int32(binary.NativeEndian.Uint32(read)), binary.NativeEndian.Uint32(read[4:])
+		end := unix.SizeofInotifyEvent + int(binary.NativeEndian.Uint32(read[12:]))
+		take(watch, mask, string(bytes.TrimRight(read[unix.SizeofInotifyEvent:end], "\x00")))
+		read = read[end:]
 	}
 }

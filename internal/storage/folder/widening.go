@@ -19,6 +19,8 @@ import (
 var widenings struct {
 	begun, ended atomic.Uint64
 	turns        [64]sync.Mutex
+	// crossed has the FileID of each file whose attributes another program has changed amid a widening, until a job is told.
+	crossed sync.Map
 }
 
 // lockMode keeps other servers from widening a file's mode.
@@ -51,7 +53,7 @@ func reopenAsOwner(f file, flags int) (*os.File, error) {
 	if err != unix.EACCES || f.uid != self().uid {
 		return open, err
 	}
-	err = widened(f, func() (err error) {
+	err = widened(f, func(caller) (err error) {
 		open, err = f.reopen(flags)
 		return err
 	})
@@ -62,22 +64,45 @@ func reopenAsOwner(f file, flags int) (*os.File, error) {
 	return open, nil
 }
 
-// widened makes a call while a file's owner may read and write it. The call must not use statAt or chmod.
-func widened(f file, call func() error) error {
+// widened makes a call while a file's owner may read and write it. The call must not use statAt or chmod,
+// and changes attributes only through set.
+func widened(f file, call func(set caller) error) error {
 	const bits = 0o600
 	defer lockMode(f.status)()
 	widenings.begun.Add(1)
 	defer widenings.ended.Add(1)
+	endCount := countAttributeChanges(f)
 	now, err := statx(f.fd, "")
 	if err != nil {
+		endCount()
 		return err
 	} else if now.perm()&bits == bits {
-		return call()
+		endCount()
+		return call(plainCall)
 	} else if f.chmodLocked(now.perm()|bits) != nil {
+		endCount()
 		return unix.EACCES
 	}
-	err = call()
-	return cmp.Or(f.narrowLocked(now.perm(), bits), err)
+	own := 2 // the widening and the narrowing
+	err = call(func(number uintptr, args ...any) (int, error) {
+		result, err := plainCall(number, args...)
+		if err == nil {
+			own++
+		}
+		return result, err
+	})
+	err = cmp.Or(f.narrowLocked(now.perm(), bits), err)
+	if endCount() > own {
+		widenings.crossed.Store(f.id, nil)
+	}
+	return err
+}
+
+// noteCrossing follows a change. Linux sets a whole mode at once, so a chmod that has met a widening may be lost, and no call shows what it was.
+func (a *attempt) noteCrossing() {
+	if _, crossed := widenings.crossed.LoadAndDelete(a.File.Seen.ID); crossed {
+		a.note("the host changed the attributes of %s just as the job wrote it in spite of its mode: a chmod of the host's may have been undone", a.hostPaths())
+	}
 }
 
 // narrowLocked takes away those of some bits that an old mode lacked. It looks again, since the host may have changed the others.

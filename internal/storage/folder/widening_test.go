@@ -3,6 +3,7 @@ package folder
 import (
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 
@@ -50,11 +51,33 @@ func TestAWideningKeepsTheHostsChangeOfOtherBits(t *testing.T) {
 	d, err := systems{}.open(unix.AT_FDCWD, g.dir+"/d")
 	g.check(err)
 	defer d.close()
-	g.check(widened(d, func() error {
+	g.check(widened(d, func(caller) error {
 		g.host("chmod go-rx d")
 		return nil
 	}))
 	expect(t, "the mode", g.host("stat -c %a d"), "500\n")
+}
+
+// The host's chmod gives just the widened mode, which no look at the file can tell from the server's own.
+func TestAChmodThatMeetsAWideningIsToldOf(t *testing.T) {
+	if !isBoundByModes(t) {
+		return
+	}
+	withoutNamespaces(t)
+	g := serving(t, "echo old >a; chmod 444 a")
+	write := func() *foldermsg.Change {
+		return &foldermsg.Change{Op: foldermsg.Write, File: g.target("a"), Data: []byte("new\n")}
+	}
+	g.succeed(write(), &foldermsg.Change{Op: foldermsg.SetAttributes, File: g.target("a"), Sets: foldermsg.SetsXattrs,
+		Xattrs: image.MakeXattrs(map[string]string{"user.k": "v", "user.l": "w"})})
+	f, err := systems{}.open(unix.AT_FDCWD, g.dir+"/a")
+	g.check(err)
+	defer f.close()
+	g.check(widened(f, func(caller) error { return os.Chmod(g.dir+"/a", 0o644) }))
+	if note := g.change(write()).Note; !strings.Contains(note, "a chmod of the host's may have been undone") {
+		t.Errorf("the note is %q", note)
+	}
+	g.succeed(write())
 }
 
 func TestAModeThatALostServerHadWidenedIsPutBack(t *testing.T) {
