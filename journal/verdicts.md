@@ -137,3 +137,7 @@ It also ran some of test/open, loads of its own, and the reproducers of 16 fixed
 Seed 982187253 on 32 cores, whose load passed 200: 55 scenes, 553 faults, 373,935 calls and 2,179 jobs. The judge caught all 1,786 errors that it planted. Many scenes had no time for some of their faults. No answer was wrong, but the audit **failed**:
 - In `hosts-freeing`, one detached job that had slept through `power-and-prune` was not answered in 128 s. That counts against P14 and P51. The cause is not known, nor whether 77dde77d has it.
 - `hosts-crash` and `five-seats` are in doubt, and had no fault. Their first builds had not ended in the 120 s that the start of a scene is given. One of those had ended after 66 s, so the load may be the cause.
+
+**The cause** showed with two seeds. The job had a folder on a host whose state folder a later fault emptied, and only that folder says what a host serves. So the job waited for an `attach`, as the contract now has it, while the scene waited for the job's result before it attached.
+We had guessed that an outside client's server had died, but no fault of that scene strikes one. The scene now attaches first only if the job shows as waiting for its folder and its host has lost its state folder since the job began. It still wants the right sums, and no help otherwise.
+With both seeds it then passed, and one run took that way, after a wipe of the job's host.
