@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rookery/internal/kernel"
+	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 	"rookery/internal/replication/sim"
 	"rookery/internal/riscv"
@@ -24,11 +25,7 @@ func TestLogReplaysWithEitherEngine(t *testing.T) {
 	}
 	eachSeed(t, 2, func(seed uint64) error {
 		const kernels = 4
-		config, random := guest.config(kernels, 0), rand.New(rand.NewPCG(seed, 0))
-		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
-			engine := []riscv.Engine{nil, translator}[random.IntN(2)]
-			return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Engine: engine}, send)
-		}})
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.eitherEngine(guest.config(kernels, 0), translator, seed)})
 		defer chip.Close()
 		finish, err := start(chip, fmt.Sprint(seed), "200")
 		if err != nil {
@@ -37,4 +34,12 @@ func TestLogReplaysWithEitherEngine(t *testing.T) {
 		chip.Chaos(time.Second)
 		return finish()
 	})
+}
+
+func (p *program) eitherEngine(config node.Config, translator riscv.Engine, seed uint64) machine.Factory {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return func(id int, send machine.Send) machine.Machine {
+		engine := []riscv.Engine{nil, translator}[random.IntN(2)]
+		return kernel.New(config, id, kernel.Host{Disk: &p.disk, Engine: engine}, send)
+	}
 }

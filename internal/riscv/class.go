@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// CustomName is the class and the extension of every Custom.
+const CustomName = "custom"
+
 // Class says in plain words what kind of work op does.
 func (op Op) Class() string {
 	if op.IsZcb() {
@@ -23,6 +26,8 @@ func (op Op) Class() string {
 		return "integer divide"
 	case MUL <= op && op <= MULW || CLMUL <= op && op <= CLMULH:
 		return "integer multiply"
+	case op == CUSTOM:
+		return CustomName
 	case op.IsAtomic():
 		return "atomic"
 	case op == FDIV || op == FSQRT:
@@ -52,6 +57,8 @@ func (op Op) Extension(length int) string {
 		return strings.Join((needs &^ V).Names(), "+")
 	case needs != 0:
 		return "v"
+	case op == CUSTOM:
+		return CustomName
 	case length == 2:
 		return "c"
 	case MUL <= op && op <= REMUW:

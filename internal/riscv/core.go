@@ -91,7 +91,7 @@ type Text struct {
 // Cause is why Run returned.
 type Cause uint8
 
-// The causes. PC is after the instruction for Ecall, Pause and Counter, which count as executed.
+// The causes. PC is after the instruction for Ecall, Pause, Counter and Called, which count as executed.
 // For all others it is at an instruction that is not counted, and has had no effect: but a vector
 // access that faults has done the elements before vstart.
 const (
@@ -105,6 +105,7 @@ const (
 	Illegal                 // no core has this instruction
 	Missing                 // the instruction is in an extension that this core lacks, or needs vector registers
 	Watched                 // an access would touch a Watchpoint, at Addr
+	Called                  // a Custom instruction has been done
 )
 
 // Trap describes the end of a Run. With more than four fields, the compiler would not keep one in registers.
@@ -122,6 +123,9 @@ func MissingTrap(needs Extensions) Trap { return Trap{Cause: Missing, Addr: uint
 
 // Needs is for the cause Missing.
 func (t Trap) Needs() Extensions { return Extensions(t.Addr) }
+
+// Steps is for Called and Illegal: how many instructions a Routine has taken.
+func (t Trap) Steps() uint64 { return t.Addr }
 
 // CounterTrap is the Trap of an instruction that reads a counter into a register.
 func CounterTrap(rd uint8, csr uint16) Trap {

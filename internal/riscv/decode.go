@@ -168,6 +168,8 @@ func decodeFull(w uint32) Inst {
 			return Inst{VCSR, rd, rs1, 0, int32(w)}
 		}
 		return Inst{csrOps[funct3], rd, rs1, 0, int32(w >> 20)}
+	case 0x0b, 0x2b, 0x5b, 0x7b:
+		return Inst{CUSTOM, rd, rs1, rs2, int32(w & CustomMask)}
 	case 0x43, 0x47, 0x4b, 0x4f, 0x53:
 		return decodeFloat(w)
 	}

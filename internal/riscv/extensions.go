@@ -57,6 +57,11 @@ const (
 	firstQuirk = 16 * vlen128
 	// vectorKind is all that a translation of vector instructions depends on.
 	vectorKind = VectorLengths | 7*firstQuirk
+
+	// The last bits stand for the Customs of the chip, in order.
+	firstCustom Extensions = 1 << (64 - MaxCustoms)
+	// AllCustoms are those.
+	AllCustoms = ^(firstCustom - 1)
 )
 
 // ExtensionNames are in the order of their bits.

@@ -170,7 +170,7 @@ func (c *Core) interpret(s *space, r *Registers, left, pause int64) (_ int64, _ 
 		case noTrap:
 			pc = next
 			left--
-		case Ecall, Pause, Counter:
+		case Ecall, Pause, Counter, Called:
 			r.PC = next
 			return left - 1, trap, true
 		case Breakpoint:
@@ -215,6 +215,8 @@ func (c *Core) execute(s *space, r *Registers, in Inst) Trap {
 		return Trap{Cause: Pause}
 	case op == ECALL:
 		return Trap{Cause: Ecall}
+	case op == CUSTOM:
+		return c.executeCustom(r, in)
 	case op == EBREAK:
 		return Trap{Cause: Breakpoint}
 	}

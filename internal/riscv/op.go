@@ -82,6 +82,7 @@ const (
 	FENCE
 	PAUSE
 	ECALL
+	CUSTOM // Imm is the Match of a Custom
 	EBREAK
 	CSRRW
 	CSRRS

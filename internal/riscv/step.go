@@ -15,7 +15,7 @@ func (c *Core) Step(v *View, r *Registers, vectors *vector.Registers, count uint
 	for ; executed < count; executed++ {
 		switch trap = c.step(s, r, weak); trap.Cause {
 		case noTrap:
-		case Ecall, Pause, Counter:
+		case Ecall, Pause, Counter, Called:
 			return executed + 1, trap
 		default:
 			return executed, trap
@@ -51,7 +51,7 @@ func (c *Core) step(s *space, r *Registers, weak *WeakMemory) Trap {
 		trap = c.execute(s, r, in)
 	}
 	switch r.X[0] = 0; trap.Cause {
-	case noTrap, Ecall, Pause, Counter:
+	case noTrap, Ecall, Pause, Counter, Called:
 		r.PC += length
 	}
 	return trap

@@ -52,7 +52,7 @@ func (w *WeakMemory) execute(s *space, r *Registers, in Inst, word uint32) Trap 
 	}
 	trap, t := s.core.execute(s, r, in), w.Thread
 	switch op := plain.Op; {
-	case trap.Cause != noTrap:
+	case trap.Cause != noTrap && trap.Cause != Called:
 	case op == FENCE:
 		w.Model.Fence(&t.Hart, decodeFence(word))
 	case ADDUW <= op && op <= CZEXTW || ADDI <= op && op <= REMUW:

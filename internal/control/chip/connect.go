@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -94,7 +93,7 @@ func (c *Chip) FollowHosts(ctx context.Context) error {
 	}
 	for wait.Sleep(ctx, time.Second) {
 		// A new chip in the folder is shown rightly if it too is on this machine alone, and has the same cores.
-		if now, err := Open(c.State); err == nil && (len(c.Hosts)+len(now.Hosts) > 0 || !slices.Equal(now.Cores, c.Cores)) {
+		if now, err := Open(c.State); err == nil && (len(c.Hosts)+len(now.Hosts) > 0 || !now.SameCores(c.Description)) {
 			if err := c.CheckSame(); err != nil {
 				return err
 			}

@@ -70,12 +70,12 @@ func (c *Chip) kernelConfig() node.Config {
 	if len(c.Hosts) == 0 { // hosts may differ, and come and go
 		cfg.HostCores = max(c.HostCores, fewestCores)
 	}
-	cfg.PoolCores = c.FounderCores
+	cfg.PoolCores, cfg.Customs = c.FounderCores, c.Customs()
 	cfg.Cores = make([]node.Core, c.Kernels())
 	for id := range cfg.Cores {
 		core := c.Core(id)
 		cfg.Cores[id] = node.Core{
-			Type: core.Type, Hertz: uint64(core.Clock), Extensions: core.Extensions(), Memory: uint64(core.Memory),
+			Type: core.Type, Hertz: uint64(core.Clock), Extensions: c.Extensions(core), Memory: uint64(core.Memory),
 		}
 	}
 	if c.HostMemory != nil {

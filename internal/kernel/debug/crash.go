@@ -71,6 +71,8 @@ func (c Crash) whyIllegal() string {
 	switch {
 	case lacks != 0:
 		return fmt.Sprintf("needs %s, which no core that it may run on has; see isa in docs/chip-file.md", strings.Join(lacks.Names(), " and "))
+	case op == riscv.CUSTOM:
+		return "is a custom one: no core that it may run on lists it, or its routine has failed; see docs/cores.md"
 	case op.IsVector():
 		return "is in v, but is illegal with this vtype, vstart or rounding mode, or needs zvfh, or a core with the vlen that its process has"
 	case op != riscv.ILLEGAL:

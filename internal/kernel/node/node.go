@@ -27,6 +27,8 @@ type Name struct {
 // Config describes the chip. It is the same for every kernel, and never changes.
 type Config struct {
 	Cores []Core
+	// Customs are the instructions that the chip defines.
+	Customs []riscv.Custom
 	// Image is the tree at "/". The zero Hash is an empty one.
 	Image image.Hash
 	// Pace makes slower cores get through fewer instructions.

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"rookery/internal/control/chip/config"
 	"rookery/internal/observe/pipeline"
 )
 
@@ -71,7 +70,7 @@ func (m *Model) DescribeCycles(r *Report) {
 	for i, pace := range t.paces {
 		c := CoreCycles{Model: pace.Model, Spent: spentOn(r.Counters.Instructions, &t.all[i]), Samples: t.samples, Error: math.Sqrt(t.variance[i]) / t.all[i].Total()}
 		for _, cores := range m.chip.Cores {
-			if (config.Pace{Timing: cores.Timing, Clock: cores.Clock}) == pace && !slices.Contains(c.Types, cores.Type) {
+			if m.chip.PaceOf(cores) == pace && !slices.Contains(c.Types, cores.Type) {
 				c.Types = append(c.Types, cores.Type)
 			}
 		}

@@ -103,7 +103,7 @@ func (s *stage) play(part *part, playing int) *player {
 	}
 	p.ending.cores = make([]float64, s.chip.Kernels())
 	for _, c := range s.chip.Cores {
-		one := core{cycle: 1e9 / float64(c.Clock), pace: slices.Index(s.timer.paces, config.Pace{Timing: c.Timing, Clock: c.Clock})}
+		one := core{cycle: 1e9 / float64(c.Clock), pace: slices.Index(s.timer.paces, s.chip.PaceOf(c))}
 		for range c.Count {
 			p.cores, p.fastest = append(p.cores, one), append(p.fastest, len(p.cores))
 		}

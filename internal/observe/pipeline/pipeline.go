@@ -7,6 +7,7 @@ package pipeline
 
 import (
 	"rookery/internal/control/chip/config"
+	"rookery/internal/riscv"
 	"rookery/internal/riscv/trace"
 	"rookery/internal/riscv/vector"
 )
@@ -24,11 +25,12 @@ const (
 	CodeMisses
 	CacheMisses
 	Memory
+	Custom
 	causes
 )
 
 // CauseNames are as in a report.
-var CauseNames = [causes]string{"issue", "operands", "division", "vectors", "branches", "code misses", "l2 and l3", "memory"}
+var CauseNames = [causes]string{"issue", "operands", "division", "vectors", "branches", "code misses", "l2 and l3", "memory", "custom"}
 
 // A Cost is that of some instructions.
 type Cost struct {
@@ -63,6 +65,7 @@ const (
 	floatUnit
 	floatDivider
 	vectorUnit
+	customUnit
 	units
 )
 
@@ -76,8 +79,9 @@ type price struct {
 
 // A Core times the samples of one thread, whose caches it keeps from one to the next.
 type Core struct {
-	timing config.Timing
-	prices [classes]price
+	timing  config.Timing
+	prices  [classes]price
+	customs []config.CustomPace
 	// lines has what a line from each level adds to a load, and the least time between two.
 	lines [levels]struct{ latency, interval float64 }
 	caches
@@ -86,7 +90,7 @@ type Core struct {
 // New returns a core whose caches are not known.
 func New(pace config.Pace) *Core {
 	t := pace.Timing
-	c, s, v := &Core{timing: t}, t.Cycles, t.Vector
+	c, s, v := &Core{timing: t, customs: pace.Customs[:]}, t.Cycles, t.Vector
 	c.caches = caches{newCache(t.L1I, t.L1Ways), newCache(t.L1D, t.L1Ways), newCache(t.L2, t.L2Ways), newCache(t.L3, t.L3Ways), t.Prefetch == "streams"}
 	computes := func(cycles float64) price { return price{v.Latency, cycles, vectorUnit, Vectors, Vectors} }
 	moves := func(cycles float64) price { return price{v.LoadLatency, cycles, memoryUnit, Vectors, Vectors} }
@@ -252,7 +256,10 @@ func (r *run) execute(in *instruction, ready moment) (start, done moment) {
 	if in.vector != nil {
 		busy = r.vectorCycles(in)
 	}
-	start = ready
+	if start = ready; in.class == custom {
+		p = r.priceCustom(in, &start)
+		busy = p.interval
+	}
 	for _, source := range in.sources {
 		start.await(r.scalars[source])
 	}
@@ -281,6 +288,19 @@ func (r *run) execute(in *instruction, ready moment) (start, done moment) {
 		r.scalars[in.result] = done
 	}
 	return start, done
+}
+
+// priceCustom also has the instruction wait for its rd, if it reads that.
+func (r *run) priceCustom(in *instruction, start *moment) *price {
+	for _, c := range r.customs {
+		if c.Match == in.word&riscv.CustomMask {
+			if c.ReadsRd {
+				start.await(r.scalars[in.result])
+			}
+			return &price{c.Cycles, c.Interval, customUnit, Custom, Custom}
+		}
+	}
+	return &r.prices[integer] // it has trapped
 }
 
 // finishAccess is for a scalar load or store, which may have to start later.

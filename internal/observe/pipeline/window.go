@@ -63,6 +63,7 @@ const (
 	float
 	floatDivide
 	setLength
+	custom
 
 	vectorAdd
 	vectorLogic
@@ -156,6 +157,8 @@ func decodeScalar(word uint32) *operation {
 		o.class = divide
 	case "integer multiply":
 		o.class = multiply
+	case riscv.CustomName:
+		o.class = custom
 	case "atomic":
 		o.class = atomic
 	case "floating-point divide or root":

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,8 +41,13 @@ func (r *Record) transferTo(d config.Description) (*transfer, error) {
 		for name := range strings.SplitSeq(share.Name, "+") {
 			if bit := slices.Index(riscv.ExtensionNames, name); bit >= 0 {
 				t.used |= 1 << bit
+			} else if name == riscv.CustomName {
+				t.used |= riscv.AllCustoms
 			}
 		}
+	}
+	if t.used&riscv.AllCustoms != 0 && !d.SameCustoms(r.Chip) {
+		return nil, errors.New("the job has used custom instructions, so this chip must define the same ones in the same order, at any cost: or else run the job again on it")
 	}
 	for _, c := range r.Chip.Cores {
 		if len(t.able(d, c)) == 0 {
@@ -53,8 +59,12 @@ func (r *Record) transferTo(d config.Description) (*transfer, error) {
 }
 
 func (t *transfer) describe(c config.CoreType) string {
-	text := strings.Join((c.Extensions() & t.used).Names(), ", ")
-	if c.Extensions()&t.used&riscv.V != 0 {
+	needs := t.from.Extensions(c) & t.used
+	text := strings.Join(needs.Names(), ", ")
+	if needs&riscv.AllCustoms != 0 {
+		text = strings.Join(slices.Concat(c.Instructions, needs.Names()), ", ")
+	}
+	if needs&riscv.V != 0 {
 		text += fmt.Sprintf(" with a vlen of %d", c.VLEN)
 	}
 	return text
@@ -62,9 +72,9 @@ func (t *transfer) describe(c config.CoreType) string {
 
 // able lists the cores of a chip that can run whatever the job ran on a type of core.
 func (t *transfer) able(d config.Description, like config.CoreType) (ids []int) {
-	needs, first := like.Extensions()&t.used, 0
+	needs, first := t.from.Extensions(like)&t.used, 0
 	for _, c := range d.Cores {
-		if needs&^c.Extensions() == 0 && (needs&riscv.V == 0 || c.VLEN == like.VLEN) {
+		if needs&^d.Extensions(c) == 0 && (needs&riscv.V == 0 || c.VLEN == like.VLEN) {
 			for i := range c.Count {
 				ids = append(ids, first+i)
 			}

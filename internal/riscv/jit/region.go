@@ -37,7 +37,7 @@ const (
 // leftToInterpreter reports whether generated code never does an instruction.
 func leftToInterpreter(in riscv.Inst) bool {
 	switch in.Op {
-	case riscv.ILLEGAL, riscv.EBREAK, riscv.PAUSE, riscv.FCLASS, riscv.WRS, riscv.CBOFLUSH, riscv.FCVTMOD, riscv.HALFFLI, riscv.HALFZFA:
+	case riscv.ILLEGAL, riscv.CUSTOM, riscv.EBREAK, riscv.PAUSE, riscv.FCLASS, riscv.WRS, riscv.CBOFLUSH, riscv.FCVTMOD, riscv.HALFFLI, riscv.HALFZFA:
 		return true
 	case riscv.HALFMOVE, riscv.HALF:
 		return !hostHasHalf(in)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,7 +54,7 @@ func Load(path string) (Description, error) {
 	if err != nil {
 		return Description{}, fmt.Errorf("reading the chip file: %w", err)
 	}
-	d, err := Parse(string(text))
+	d, err := parseIn(filepath.Dir(path), string(text))
 	if err != nil {
 		return d, fmt.Errorf("chip file %s: %w; see docs/chip-file.md", path, err)
 	}
@@ -61,7 +62,10 @@ func Load(path string) (Description, error) {
 }
 
 // Parse reads the text of a chip file.
-func Parse(text string) (d Description, err error) {
+func Parse(text string) (Description, error) { return parseIn(".", text) }
+
+// parseIn takes the folder from which the files that it names are found.
+func parseIn(dir, text string) (d Description, err error) {
 	var given givenKeys
 	if err := decodeStrictly(text, &given, func() (any, error) { return &d, d.setDefaults(given) }); err != nil {
 		return d, err
@@ -90,22 +94,29 @@ func Parse(text string) (d Description, err error) {
 			c.VLEN = c.ISA.leastVLEN()
 		}
 		c.Agnostic, c.VL = unlessDefault(c.Agnostic, "undisturbed"), unlessDefault(c.VL, "full")
-		if c.Model = strings.ToLower(strings.TrimSpace(c.Model)); c.Model == simpleModel && c.Timing == models()[simpleModel] {
+		if len(c.Instructions) == 0 {
+			c.Instructions = nil // as it is stored
+		}
+		if c.Model = strings.ToLower(strings.TrimSpace(c.Model)); c.Model == simpleModel && c.Timing == models()[simpleModel] && c.Instructions == nil {
 			c.Timing = Timing{}
 		}
+	}
+	if len(d.Instructions) == 0 {
+		d.Instructions = nil
 	}
 	if err := d.Check(); err != nil {
 		return d, err
 	}
-	return d, d.checkFile()
+	return d, cmp.Or(d.checkFile(), d.readRoutines(dir))
 }
 
 // givenKeys are those whose zero value in a Description would pass for "not given", or on which the defaults of others depend.
 type givenKeys struct {
-	Durability *string
-	Failures   *int
-	Fabric     *struct{}
-	Cores      []struct {
+	Durability   *string
+	Failures     *int
+	Fabric       *struct{}
+	Instructions []struct{}
+	Cores        []struct {
 		VLEN  *int
 		Model *string
 	}
@@ -114,6 +125,7 @@ type givenKeys struct {
 // setDefaults fills in the tables of which a file may give only some keys.
 func (d *Description) setDefaults(given givenKeys) (err error) {
 	d.Costs, d.OS, d.Cores = new(defaultCosts), defaultOS, make([]CoreType, len(given.Cores))
+	d.Instructions = slices.Repeat([]Instruction{defaultInstruction}, len(given.Instructions))
 	if given.Fabric != nil {
 		d.Fabric = defaultFabric
 	}

@@ -156,7 +156,7 @@ func (c *cpu) extensions() ([]string, error) {
 func (d Description) EmulatorsCPU() riscv.Extensions {
 	usual := Corvid(MaxKernels).Cores
 	for _, c := range d.Cores {
-		if !slices.ContainsFunc(usual, func(u CoreType) bool { return u.Type == c.Type && u.ISA == c.ISA && u.Clock == c.Clock }) {
+		if !slices.ContainsFunc(usual, func(u CoreType) bool { return u.Type == c.Type && u.ISA == c.ISA && u.Clock == c.Clock }) || len(c.Instructions) > 0 {
 			return 0
 		}
 	}

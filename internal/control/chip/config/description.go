@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"reflect"
 	"slices"
 	"time"
 
@@ -46,6 +47,8 @@ type Description struct {
 	Fabric Fabric     `toml:"fabric,omitempty" json:"fabric,omitzero"`
 	OS     OS         `toml:"os,omitempty" json:"os,omitzero"`
 	Cores  []CoreType `toml:"cores" json:"cores"`
+	// Instructions are those of the designer's own.
+	Instructions []Instruction `toml:"instructions,omitempty" json:"instructions,omitempty"`
 	// Failures is how many hosts may be lost at once: 1 or 2. Zero is the default, which depends on the number of hosts.
 	Failures int `toml:"failures,omitzero" json:"failures,omitempty"`
 	// WasLarge says that the chip succeeds one whose default was 2. No chip file has it, so hosts need not agree in it.
@@ -67,7 +70,9 @@ type CoreType struct {
 	Agnostic string `toml:"agnostic,omitempty" json:"agnostic,omitempty"`
 	VL       string `toml:"vl,omitempty" json:"vl,omitempty"`
 	Memory   Bytes  `toml:"memory" json:"memory"`
-	Timing   `json:"timing,omitzero"`
+	// Instructions names those of the Description that these cores have.
+	Instructions []string `toml:"instructions,omitempty" json:"instructions,omitempty"`
+	Timing       `json:"timing,omitzero"`
 }
 
 // Host is a machine that runs a share of the instances.
@@ -140,7 +145,12 @@ func (d Description) SameButForHosts(other Description) bool {
 	return d.Pace == other.Pace && d.Without == other.Without && d.UserCounters == other.UserCounters &&
 		d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
 		d.Failures == other.Failures && d.ModelCosts() == other.ModelCosts() && d.Fabric == other.Fabric && d.OS == other.OS &&
-		slices.Equal(d.Cores, other.Cores)
+		d.SameCores(other)
+}
+
+// SameCores reports whether two chips have the same cores, down to what their own instructions do and cost.
+func (d Description) SameCores(other Description) bool {
+	return reflect.DeepEqual(d.Cores, other.Cores) && reflect.DeepEqual(d.Instructions, other.Instructions)
 }
 
 // Core returns the type of core id.
@@ -194,7 +204,7 @@ func (d Description) Check() error {
 	if d.Kernels() > MaxKernels {
 		return fmt.Errorf("there are %d cores, and %d is the most", d.Kernels(), MaxKernels)
 	}
-	return d.checkHosts()
+	return cmp.Or(d.checkInstructions(), d.checkHosts())
 }
 
 // CheckSpread refuses to found a chip that is meant to bear the loss of any host, and cannot.

@@ -54,7 +54,7 @@ func (isa ISA) String() string {
 // leastVLEN is the shortest vector register that the ISA allows, or 0 if it has none.
 func (isa ISA) leastVLEN() int { return riscv.Extensions(isa).Complete().VLEN() }
 
-func (c CoreType) Extensions() riscv.Extensions {
+func (c CoreType) standardExtensions() riscv.Extensions {
 	has := riscv.Extensions(c.ISA).WithVLEN(c.VLEN)
 	if c.Agnostic != "" {
 		has = has.WithQuirks(vector.TailOnes | vector.MaskedOnes)

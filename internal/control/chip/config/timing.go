@@ -13,6 +13,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"rookery/chips"
+	"rookery/internal/riscv"
 )
 
 // Timing is what instructions take on a type of core, in the model behind a report. docs/cores.md is its reference.
@@ -124,11 +125,15 @@ var models = sync.OnceValue(func() map[string]Timing {
 	var tables map[string]toml.Primitive
 	meta, err := toml.Decode(chips.Models, &tables)
 	all := map[string]Timing{}
-	for _, name := range append([]string{simpleModel}, slices.Sorted(maps.Keys(tables))...) {
-		t := all[simpleModel]
-		err = cmp.Or(err, meta.PrimitiveDecode(tables[name], &t))
-		t.Model = name
-		all[name] = t
+	for _, key := range meta.Keys() { // in the order of the file
+		if name := key[0]; len(key) == 1 {
+			base := struct{ Like string }{simpleModel}
+			err = cmp.Or(err, meta.PrimitiveDecode(tables[name], &base))
+			t := all[base.Like]
+			err = cmp.Or(err, meta.PrimitiveDecode(tables[name], &t))
+			t.Model = name
+			all[name] = t
+		}
 	}
 	if err != nil || len(meta.Undecoded()) > 0 {
 		panic(fmt.Sprint("chips/cores/models.toml: ", err, meta.Undecoded()))
@@ -187,12 +192,30 @@ func checkCycles(name string, table any) (err error) {
 type Pace struct {
 	Timing
 	Clock Hertz
+	// Customs has the chip's Instructions, and zeros after them.
+	Customs [riscv.MaxCustoms]CustomPace
+}
+
+// A CustomPace is what the model needs of an Instruction.
+type CustomPace struct {
+	Match            uint32
+	ReadsRd          bool
+	Cycles, Interval float64
+}
+
+// PaceOf returns that of a type of core.
+func (d Description) PaceOf(c CoreType) Pace {
+	pace := Pace{Timing: c.Timing, Clock: c.Clock}
+	for i, in := range d.Instructions {
+		pace.Customs[i] = CustomPace{in.match(), in.ReadsRd, in.Cycles, in.Interval}
+	}
+	return pace
 }
 
 // Paces lists those of the cores that have a Timing, each once.
 func (d Description) Paces() (all []Pace) {
 	for _, c := range d.Cores {
-		if pace := (Pace{c.Timing, c.Clock}); c.Timing != (Timing{}) && !slices.Contains(all, pace) {
+		if pace := d.PaceOf(c); c.Timing != (Timing{}) && !slices.Contains(all, pace) {
 			all = append(all, pace)
 		}
 	}
