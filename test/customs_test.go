@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bufio"
 	"math"
 	"slices"
 	"strings"
@@ -27,7 +26,7 @@ func TestCustomInstructionsAreChargedInReports(t *testing.T) {
 		t.Errorf("the mix is %+v", r.Extensions)
 	}
 	want := func(r insight.Report, function string, cycles float64) {
-		if f := s.cyclesOf(r, function); math.Abs(f.Cycles/100_000/cycles-1) > 0.03 || f.Causes["custom"] < 0.6*f.Cycles {
+		if f := s.cyclesOf(r, function); math.Abs(f.Cycles/100_000/cycles-1) > 0.03 || math.Abs(f.Causes["custom"]+float64(f.Instructions)-f.Cycles) > 10 {
 			t.Errorf("each should take %v cycles in %+v", cycles, f)
 		}
 	}
@@ -45,10 +44,8 @@ func TestCustomInstructionsAreChargedInReports(t *testing.T) {
 			t.Errorf("a chip that lacks them gives %v and %q", err, out)
 		}
 	}
-	if out, _ := s.command("run --kernels 3 ./guest timed").CombinedOutput(); !strings.Contains(string(out), "is a custom one") {
-		t.Errorf("a run on such a chip says %q", out)
-	}
-	if out := s.run("run --chip chip.toml --chaos 1 --memory-model rvwmo ./guest 0"); out != "ok\n" {
+	s.write("alike.toml", strings.Replace(chip, `clock = "2GHz"`, `instructions = ["dot8", "leftover"]`, 1)) // a seeded job stays on one core
+	if out := s.run("run --chip alike.toml --chaos 1 --memory-model rvwmo ./guest timed"); out != "ok\n" {
 		t.Errorf("in a search for races it says %q", out)
 	}
 }
@@ -58,18 +55,13 @@ func TestCustomInstructionsOutliveTheirKernelsAndTheirFile(t *testing.T) {
 	s := customStudy(t)
 	chip := upWith(t, rookery(t), "--chip", s.dir+"/chip.toml")
 	onHost(t, s.dir, "rm routines chip.toml")
-	slow := chip.Command(within(t, 4), rig.Job{Dir: s.dir, Args: []string{"./guest", "slow"}})
-	said := bufio.NewScanner(must(slow.StdoutPipe())(t))
-	must(0, slow.Start())(t)
-	defer func() { _, _ = slow.Process.Kill(), slow.Wait() }()
-	if said.Scan(); said.Text() != "slow" {
-		t.Fatalf("the guest said %q", said.Text())
-	}
-	for _, kernel := range []string{"2", "3", "4"} {
+	begin(t, chip.Command(within(t, 4), rig.Job{Dir: s.dir, Args: []string{"./guest", "slow"}})).await("slow")
+	for _, kernel := range []string{"2", "3", "4", "0"} {
 		run(t, on(t, chip, "fault", "kill", kernel))
 		if out := run(t, chip.Command(within(t, 2), rig.Job{Dir: s.dir, Args: []string{"./guest", "20"}})); out != "ok\n" {
 			t.Errorf("after the loss of instance %s the guest said %q", kernel, out)
 		}
+		run(t, on(t, chip, "fault", "restart", kernel))
 		awaitWhole(t, chip)
 	}
 }

@@ -61,14 +61,3 @@ func (to *surcharge) charge(t *proc.Thread, executed uint64, certain bool) {
 		to.ticks, to.owed = to.ticks+uint64(max(to.owed, 0)), 0
 	}
 }
-
-// chargeRoutine is for the steps behind a custom instruction. They come off the thread's slice too, or that could last for minutes.
-func (to *surcharge) chargeRoutine(t *proc.Thread, steps uint64) {
-	const forCall, forStep = 200, 4
-	if steps > 0 {
-		work := forCall + forStep*steps
-		to.ticks += work
-		t.Process.Account.Effort += work
-		t.Credit -= int64(work)
-	}
-}
