@@ -142,12 +142,12 @@ func (r *Report) tables() []*table {
 	calls.addMore(len(r.Calls) - mostRows)
 	pages.add("program", "page", "symbol", "waits", "kernels")
 	for _, p := range r.Pages {
-		pages.add(p.Program, fmt.Sprintf("%#x", p.Address), p.Symbol, Grouped(p.Waits), p.Kernels)
+		pages.add(p.Program, fmt.Sprintf("%#x", p.Address), listed(p.Symbol, p.Beside), Grouped(p.Waits), p.Kernels)
 	}
 	shared := &table{title: "Pages that threads would fight over, in the modelled time"}
 	shared.add("program", "page", "symbol", "estimated waits, all threads")
 	for _, p := range r.SharedPages {
-		shared.add(p.Program, fmt.Sprintf("%#x", p.Address), p.Symbol, seconds(p.Seconds))
+		shared.add(p.Program, fmt.Sprintf("%#x", p.Address), listed(p.Symbol, p.Beside), seconds(p.Seconds))
 	}
 	cores.add("core", "type", "instructions", "load")
 	for id, u := range r.Cores {

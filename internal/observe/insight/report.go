@@ -93,9 +93,11 @@ type Page struct {
 	Program string `json:"program"`
 	Address uint64 `json:"address"`
 	// Symbol says what is at the address that was wanted most.
-	Symbol  string `json:"symbol,omitempty"`
-	Waits   int    `json:"waits"`
-	Kernels int    `json:"kernels"`
+	Symbol string `json:"symbol,omitempty"`
+	// Beside names other variables that were wanted there.
+	Beside  []string `json:"beside,omitempty"`
+	Waits   int      `json:"waits"`
+	Kernels int      `json:"kernels"`
 }
 
 // Report fills in all but the Cycles, a Profile's part, and what only the client knows: Command, Status, WallSeconds, Counters and ChipWide.
@@ -129,6 +131,8 @@ func (m *Model) Report(read func(path string) debug.Reader) Report {
 	}
 	for _, p := range worst(u.pages, mostRows, lessWanted) {
 		p.Kernels, p.Symbol = len(p.kernels), Describe(p.wanted, p.files, read)
+		mostWanted := func(a, b uint64) int { return cmp.Or(p.addresses[b]-p.addresses[a], cmp.Compare(a, b)) }
+		p.Beside = neighbours(p.Symbol, slices.SortedFunc(maps.Keys(p.addresses), mostWanted), p.files, read)
 		r.Pages = append(r.Pages, p.Page)
 	}
 	return r

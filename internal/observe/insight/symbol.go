@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
+
+	"github.com/ianlancetaylor/demangle"
 
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/proc"
@@ -47,6 +50,24 @@ func Describe(addr uint64, files []MappedFile, read func(path string) debug.Read
 	return "[heap or anonymous]"
 }
 
+// neighbours names the other variables among some addresses of a page, which share it with the one that is first.
+func neighbours(first string, addresses []uint64, files []MappedFile, read func(path string) debug.Reader) (names []string) {
+	const most = 3
+	variable := func(name string) string {
+		name, _, _ = strings.Cut(name, "+0x")
+		return name
+	}
+	for _, addr := range addresses[:min(len(addresses), mostNeighbours)] {
+		if name := variable(Describe(addr, files, read)); name != variable(first) && !slices.Contains(names, name) && len(names) < most {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// mostNeighbours bounds the addresses of one page that are looked up.
+const mostNeighbours = 8
+
 // symbolAt reports whether an address lies in an ELF file that is loaded at start, and where. The file may be hostile, or huge.
 func symbolAt(read debug.Reader, start, addr uint64) (symbol string, offset uint64, inside bool) {
 	movable, segments := loadedSegments(read)
@@ -64,7 +85,8 @@ func symbolAt(read debug.Reader, start, addr uint64) (symbol string, offset uint
 		return "", offset, true
 	}
 	if s, found := symbols.At(offset); found {
-		if symbol, _ = symbols.ReadName(read, s, debug.LongestName); symbol != "" && offset != s.Offset {
+		symbol, _ = symbols.ReadName(read, s, debug.LongestName)
+		if symbol = demangle.Filter(symbol, demangle.NoParams, boundedName); symbol != "" && offset != s.Offset {
 			symbol = fmt.Sprintf("%s+%#x", symbol, offset-s.Offset)
 		}
 	}
@@ -104,4 +126,8 @@ func loadedSegments(read debug.Reader) (movable bool, segments []elf.Prog64) {
 		return false, nil
 	}
 	return elf.Type(header.Type) == elf.ET_DYN, slices.DeleteFunc(segments, func(s elf.Prog64) bool { return elf.ProgType(s.Type) != elf.PT_LOAD })
+}
+
+func listed(first string, others []string) string {
+	return strings.Join(append([]string{first}, others...), ", ")
 }
