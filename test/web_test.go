@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -63,14 +64,42 @@ func TestPageInChromium(t *testing.T) {
 	server := begin(t, on(t, chip, "web"))
 	server.await("\n")
 	shown := regexp.MustCompile(`(?s)4 running.*<path d=.*>\(page fault\).*>hot_counter · page \w+ of &lt;img src=x&gt;.*>[03] → [03]`)
-	var page string
+	if page := awaitPage(t, server.stdout.String(), 1500, shown); regexp.MustCompile(`<td[^>]*>[^<]*<img`).MatchString(withoutTooltips(page)) {
+		t.Errorf("the page is\n%s", page)
+	}
+}
+
+// withoutTooltips takes out attributes, in which a browser may write a user's < and > as they are.
+func withoutTooltips(page string) string {
+	return regexp.MustCompile(` title="[^"]*"`).ReplaceAllString(page, "")
+}
+
+// awaitPage opens an address for so many milliseconds of the page's time, until it shows something.
+func awaitPage(t *testing.T, address string, milliseconds int, shown *regexp.Regexp) (page string) {
+	t.Helper()
+	dir := t.TempDir()
 	if !eventually(func() bool {
 		page = run(t, exec.CommandContext(within(t, 1), "chromium", "--headless", "--no-sandbox", "--disable-background-networking",
-			"--user-data-dir="+dir, "--virtual-time-budget=1500", "--dump-dom", strings.TrimSpace(server.stdout.String())))
+			"--user-data-dir="+dir, fmt.Sprint("--virtual-time-budget=", milliseconds), "--dump-dom", strings.TrimSpace(address)))
+		page = regexp.MustCompile(`(?s)<style.*</style>|<script.*</script>`).ReplaceAllString(page, "")
 		return shown.MatchString(page)
-	}) || regexp.MustCompile(`<td[^>]*>[^<]*<img`).MatchString(page) {
-		t.Errorf("the page is\n%s", regexp.MustCompile(`(?s)<style.*</style>|<script.*</script>`).ReplaceAllString(page, ""))
+	}) {
+		t.Errorf("the page is\n%s", page)
 	}
+	return page
+}
+
+func TestPageOf256KernelsInChromium(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "chromium")
+	chip := up(t, 256)
+	begin(t, on(t, chip, "exec", "taskset", "-c", "200", "sh", "-c", "echo ready; read x")).await("ready")
+	run(t, on(t, chip, "fault", "delay", "1ms"))
+	server := begin(t, on(t, chip, "web"))
+	server.await("\n")
+	awaitPage(t, server.stdout.String(), 5000, regexp.MustCompile(`(?s)256 running.*delayed by 1 ms.*>255</button>.*keeper 256: up.*[ >]200</td><td[^>]*>taskset`))
+	run(t, on(t, chip, "down"))
+	awaitPage(t, server.stdout.String(), 1500, regexp.MustCompile(`(?s)The chip is down.*<ul id="blocked"[^>]*></ul>`))
 }
 
 func TestThePageEndsWhenItsChipIsReplaced(t *testing.T) {

@@ -53,6 +53,10 @@ func (l *listing) Serve(t *node.Task) (any, error) {
 		answer.List[i] = message.Process{
 			PID: int(d.PID), Parent: int(d.Attributes.Parent), Kernel: int(d.Kernel), State: string(d.State),
 			Threads: len(d.Threads), CPU: float64(d.Time.Total()) / float64(node.Second), Memory: d.Resident, Name: d.Attributes.Name,
+			Family: familyOf(d.Job),
+		}
+		for _, id := range d.Kernels {
+			answer.List[i].Others = append(answer.List[i].Others, int(id))
 		}
 		if command := d.Attributes.Command; command != nil {
 			answer.List[i].Args = proc.Abridge(command.Argv, machine.MaxPayload/4/len(all))
@@ -60,6 +64,10 @@ func (l *listing) Serve(t *node.Task) (any, error) {
 	}
 	t.Node.TellClient(l.client, answer)
 	return nil, nil
+}
+
+func familyOf(job node.Name) message.Family {
+	return message.Family{Home: int(job.Home), Serial: job.Serial}
 }
 
 // jobListing passes one kernel's jobs to a client.
@@ -103,6 +111,9 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 		ID: j.id, State: message.Running, Attached: j.client != nil, Kernel: int(n.ID), Dir: j.start.Dir,
 		Name: j.start.Name, Owner: j.start.Owner, In: j.start.In,
 		Priority: j.start.Priority, Output: tr.written(), Args: proc.Abridge(j.start.Args, room),
+	}
+	if j.root != nil {
+		d.Family = familyOf(j.root.Job)
 	}
 	switch {
 	case j.stage > draining:

@@ -10,7 +10,7 @@ const rates = [
 const mostJobs = 50; // that the server lists
 const cells = [], chosen = new Set(), samples = [];
 const unanswered = "Not known, since not every kernel answers.";
-let shown = rates[0], latest, following = false, lastClicked = 0, lastMove = 0;
+let shown = rates[0], latest, following = false, lastClicked = 0, lastMove = 0, layout = "", coresOfJobs = {};
 
 async function ask(path, method = "GET") {
   const response = await fetch(path, { method, headers: { Authorization: "Bearer " + token } });
@@ -24,7 +24,7 @@ function add(parent, tag, text = "", className = "") {
 
 function addRow(table, texts) {
   const row = add(table, "tr");
-  for (const text of texts) add(row, "td", text);
+  for (const text of texts) add(row, "td", text).title = text; // since a cell may cut it
   return row;
 }
 
@@ -47,23 +47,36 @@ function makeRates() {
   }
 }
 
-function makeCells(kernels) {
+// spans writes sorted numbers like "0-3, 7".
+function spans(ids) {
+  const runs = [];
+  for (const id of ids) if (runs.at(-1)?.[1] === id - 1) runs.at(-1)[1] = id; else runs.push([id, id]);
+  return runs.map(([first, last]) => first === last ? first : `${first}-${last}`).join(", ");
+}
+
+// makeCells gives each keeper a cell too, so that it can be chosen.
+function makeCells({ kernels, keepers }) {
+  $("cores").replaceChildren();
+  $("arrows").replaceChildren();
+  cells.length = 0;
   const dense = kernels.length > 300;
   $("cores").classList.toggle("dense", dense);
   $("cores").style.setProperty("--size", dense ? "15px" : kernels.length > 64 ? "30px" : "52px");
   let group;
-  for (const k of kernels) {
-    if (k.core_type !== kernels[k.id - 1]?.core_type) {
-      add($("cores"), "h2", k.core_type + " cores");
+  for (const k of [...kernels, ...keepers]) {
+    const title = k.core_type === undefined ? "keepers" : k.core_type + " cores";
+    if (title !== group?.previousSibling.textContent) {
+      add($("cores"), "h2", title);
       group = add($("cores"), "div", "", "type");
     }
     cells[k.id] = add(group, "button", k.id, "core");
     cells[k.id].onclick = event => choose(k.id, event.shiftKey);
   }
+  for (const id of chosen) if (!cells[id]) chosen.delete(id);
 }
 
 function choose(id, range) {
-  if (range) for (let i = Math.min(id, lastClicked); i <= Math.max(id, lastClicked); i++) chosen.add(i);
+  if (range) for (let i = Math.min(id, lastClicked); i <= Math.max(id, lastClicked); i++) cells[i] && chosen.add(i);
   else if (!chosen.delete(id)) chosen.add(id);
   lastClicked = id;
   draw();
@@ -91,16 +104,24 @@ function drawRate(rate) {
   rate.history.forEach((x, i) => pen.fillRect(width - (rate.history.length - i) * 5, height, 4, -height * x / top));
 }
 
-function drawCores({ kernels, instances, faults }) {
-  const top = Math.max(1, ...shown.byKernel), cut = new Set([...(faults.cuts ?? []).flat(), ...(faults.mute ?? [])]);
+const cutOff = faults => [...new Set([...(faults.cuts ?? []).flat(), ...(faults.mute ?? [])])].sort((a, b) => a - b);
+
+function drawCores({ kernels, instances, keepers, faults }) {
+  const top = Math.max(1, ...shown.byKernel), cut = new Set(cutOff(faults));
+  cells.forEach((cell, id) => {
+    cell.classList.toggle("cut", cut.has(id));
+    cell.setAttribute("aria-pressed", chosen.has(id));
+  });
+  for (const { id, state, reason } of keepers) {
+    cells[id].classList.toggle("stopped", state !== "up");
+    cells[id].title = `keeper ${id}: ${state}\n${reason ?? ""}`;
+  }
   $("scale").textContent = `full colour: ${short(Math.round(top))} ${shown.name} / s`;
   for (const k of kernels) {
     const cell = cells[k.id], rate = shown.byKernel[k.id] ?? 0;
     cell.style.setProperty("--heat", Math.sqrt(rate / top).toFixed(2));
     cell.classList.toggle("stopped", k.state !== "running");
     cell.classList.toggle("moved", k.instance !== k.id && k.instance >= 0);
-    cell.classList.toggle("cut", cut.has(k.id));
-    cell.setAttribute("aria-pressed", chosen.has(k.id));
     cell.title = `kernel ${k.id}: ${k.state}${k.instance >= 0 ? " on instance " + k.instance : ""}\n` +
       `instance ${k.id}: ${instances[k.id].state}\n${short(Math.round(rate))} ${shown.name} / s\n${k.reason ?? (k.waits_for && "waits for " + k.waits_for) ?? instances[k.id].reason ?? ""}`;
   }
@@ -126,6 +147,7 @@ function drawUsage({ usage, jobs, queued }) {
 function forgetProcesses(why) {
   for (const id of ["processes", "calls", "pages", "moves", "arrows"]) $(id).replaceChildren();
   samples.length = 0;
+  coresOfJobs = {};
   $("total").textContent = why;
 }
 
@@ -137,6 +159,7 @@ function forgetLists(why) {
 // forgetStatus is for a page that has lost its server.
 function forgetStatus(error) {
   latest = undefined;
+  layout = "";
   Object.assign($("health"), { textContent: "No answer: " + error.message, className: "trouble" });
   for (const id of ["usage", "counts", "blocked", "scale", "cores"]) $(id).replaceChildren();
   for (const rate of rates) {
@@ -153,23 +176,44 @@ async function updateJobs() {
   $("jobs").replaceChildren();
   for (const j of list ?? []) {
     const state = j.waits_for ? `${j.state} for ${j.waits_for}` : j.status === null ? j.state : `${j.state}: ${j.status}`, command = j.args?.join(" ") ?? "";
-    addRow($("jobs"), [j.id, j.name ?? "", j.owner ?? "", state, j.seconds.toFixed(0), command]).title = command;
+    addRow($("jobs"), [j.id, j.name ?? "", j.owner ?? "", state, j.seconds.toFixed(0), spans(coresOfJobs[j.family] ?? []), command]);
   }
   const more = latest.jobs && list?.length === mostJobs ? latest.jobs.unfinished + latest.jobs.finished - mostJobs : 0;
-  if (more > 0) addRow($("jobs"), [`and ${more} more`]).firstChild.colSpan = 6;
+  if (more > 0) addRow($("jobs"), [`and ${more} more`]).firstChild.colSpan = 7;
+}
+
+// describeFaults names those that have been injected.
+function describeFaults(faults) {
+  const { cuts, mute, delay, ...others } = faults, cut = cutOff(faults);
+  return [
+    ...cut.length ? ["cut off: " + spans(cut)] : [], ...delay ? [`messages delayed by ${delay / 1e6} ms`] : [],
+    ...Object.keys(others).map(kind => "fault: " + kind.replace("_", " ")),
+  ];
+}
+
+const isDown = ({ instances, keepers }) => [...instances, ...keepers].every(i => i.state === "down");
+
+function drawHealth() {
+  const { kernels, instances, keepers, counters, warnings } = latest, mostLines = 4;
+  const faults = describeFaults(latest.faults), missing = keepers.filter(k => k.state !== "up").map(k => k.id);
+  $("health").textContent = isDown(latest) ? "The chip is down: no instance runs." : [
+    `kernels: ${tally(kernels)}`, `instances: ${tally(instances)}`,
+    ...keepers.length ? [`keepers: ${tally(keepers)}${missing.length ? ` (${spans(missing)})` : ""}`] : [], `take-overs: ${counters.takeovers}`, ...faults,
+  ].join(" · ");
+  const sound = !warnings.length && !faults.length && !missing.length && kernels.every(k => k.state === "running") && instances.every(i => i.state === "up");
+  $("health").className = sound ? "" : "trouble";
+  const lines = isDown(latest) ? [] : [
+    ...latest.blocked.map(b => b.text),
+    ...latest.broken_links.map(({ between, a, b, via }) => `the link between ${between} ${a} and ${b} is broken: traffic goes round by ${via}`),
+  ];
+  if (lines.length > mostLines + 1) lines.push(`and ${lines.splice(mostLines).length} more, which \`rookery status\` lists`);
+  $("blocked").replaceChildren();
+  for (const text of [...warnings, ...lines]) add($("blocked"), "li", text);
 }
 
 function draw() {
   if (!latest) return;
-  const { kernels, instances, keepers, counters, warnings } = latest;
-  $("health").textContent = `kernels: ${tally(kernels)} · instances: ${tally(instances)} ·${keepers.length ? ` keepers: ${tally(keepers)} ·` : ""} take-overs: ${counters.takeovers}`;
-  $("health").className = !warnings.length && kernels.every(k => k.state === "running") && [...instances, ...keepers].every(i => i.state === "up") ? "" : "trouble";
-  $("blocked").replaceChildren();
-  for (const text of warnings) add($("blocked"), "li", text);
-  for (const { text } of latest.blocked) add($("blocked"), "li", text);
-  for (const { between, a, b, via } of latest.broken_links) {
-    add($("blocked"), "li", `the link between ${between} ${a} and ${b} is broken: traffic goes round by ${via}`);
-  }
+  drawHealth();
   rates.forEach(drawRate);
   drawCores(latest);
   drawUsage(latest);
@@ -181,7 +225,10 @@ function draw() {
 
 async function updateStatus() {
   const now = await ask("status");
-  if (latest) measure(latest, now); else makeCells(now.kernels);
+  const before = layout;
+  layout = JSON.stringify([now.kernels.map(k => k.core_type), now.keepers.map(k => k.id)]);
+  if (layout === before) measure(latest, now); else makeCells(now);
+  if (latest && isDown(latest) !== isDown(now)) $("error").textContent = "";
   if (!now.jobs && (latest?.jobs || !latest)) forgetLists(unanswered); // a survey would wait long before it failed
   latest = now;
   draw();
@@ -200,7 +247,6 @@ function drawWaits(kind) {
   $(kind).replaceChildren();
   for (const [name, sum] of ranked) {
     const row = addRow($(kind), [name, (sum / samples.length).toFixed(1)]);
-    row.title = name;
     row.style.setProperty("--share", `${100 * sum / all}%`);
   }
   if (!ranked.length) addRow($(kind), ["none"]);
@@ -230,8 +276,9 @@ function drawMoves(moves) {
 
 async function updateProcesses() {
   if (!latest || !$("follow").checked) return;
-  const { total, list, sample } = await ask("processes");
+  const { total, list, cores, sample } = await ask("processes");
   if (!latest || !$("follow").checked) return;
+  coresOfJobs = cores ?? {};
   if (samples.push(sample) > 10) samples.shift();
   ["calls", "pages"].forEach(drawWaits);
   drawMoves(sample.moves ?? []);
@@ -239,12 +286,13 @@ async function updateProcesses() {
   $("processes").replaceChildren();
   for (const p of list ?? []) {
     const command = p.args?.join(" ") ?? `[${p.name}]`;
-    addRow($("processes"), [p.pid, p.kernel, p.state, p.threads, p.cpu_seconds.toFixed(2), command.replace(/^\S*\//, "")]).title = command;
+    addRow($("processes"), [p.pid, p.kernel, p.state, p.threads, p.cpu_seconds.toFixed(2), command.replace(/^\S*\//, "")]).lastChild.title = command;
   }
 }
 
 $("faults").onclick = ({ target }) => {
   if (target.tagName !== "BUTTON") return;
+  if (target.textContent === "wipe" && !confirm(`Empty the disks of instances ${spans([...chosen].sort((a, b) => a - b))}?`)) return;
   $("error").textContent = "";
   ask(`fault/${target.textContent}?instances=${[...chosen]}`, "POST").catch(error => { $("error").textContent = error.message; });
 };

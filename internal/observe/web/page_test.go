@@ -40,10 +40,7 @@ func TestThePageForgetsWhatIsNoLongerKnown(t *testing.T) {
 				reply(w, map[string]any{"total": 1, "list": []message.Process{{State: "R", Args: []string{"the-process"}}}, "sample": newSample(message.Processes{}, nil)}, nil)
 			}
 		}))
-		dom, err := exec.CommandContext(t.Context(), "chromium", "--headless", "--no-sandbox", "--disable-background-networking",
-			"--user-data-dir="+t.TempDir(), "--virtual-time-budget=60000", "--dump-dom", server.URL).Output()
-		server.Close()
-		page := regexp.MustCompile(`(?s)<style.*</style>|<script.*</script>`).ReplaceAllString(string(dom), "")
+		page, err := browse(t, server)
 		wrong := err != nil || !strings.Contains(page, want)
 		for _, old := range []string{"the-job", "the-process", "running or queued", "MiB"} {
 			wrong = wrong || strings.Contains(page, old) != (fate == "nothing")
@@ -52,6 +49,14 @@ func TestThePageForgetsWhatIsNoLongerKnown(t *testing.T) {
 			t.Errorf("with %s gone, the page is (%v)\n%s", fate, err, page)
 		}
 	}
+}
+
+// browse returns what the server's page has after a minute of its own time, and closes the server.
+func browse(t *testing.T, server *httptest.Server) (string, error) {
+	defer server.Close()
+	dom, err := exec.CommandContext(t.Context(), "chromium", "--headless", "--no-sandbox", "--disable-background-networking", "--window-size=1280,800",
+		"--user-data-dir="+t.TempDir(), "--virtual-time-budget=60000", "--dump-dom", server.URL).Output()
+	return regexp.MustCompile(`(?s)<style.*</style>|<script.*</script>`).ReplaceAllString(string(dom), ""), err
 }
 
 func statusOfOneKernel(answers bool) snapshot {

@@ -10,6 +10,7 @@ import (
 	"embed"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -112,7 +113,7 @@ func (s *Server) processes(w http.ResponseWriter, r *http.Request) {
 	slices.SortStableFunc(list, func(a, b message.Process) int {
 		return cmp.Or(strings.Compare(a.State, b.State), cmp.Compare(b.CPU, a.CPU))
 	})
-	reply(w, map[string]any{"total": len(list), "list": list[:min(len(list), mostProcesses)], "sample": newSample(seen, s.disk)}, err)
+	reply(w, map[string]any{"total": len(list), "list": list[:min(len(list), mostProcesses)], "cores": coresByFamily(list), "sample": newSample(seen, s.disk)}, err)
 }
 
 // jobs answers with those that run, then those that are queued, and then the rest.
@@ -126,7 +127,34 @@ func (s *Server) jobs(w http.ResponseWriter, r *http.Request) {
 	slices.SortStableFunc(list, func(a, b message.Job) int {
 		return cmp.Or(strings.Compare(b.State, a.State), cmp.Compare(a.Place, b.Place))
 	})
-	reply(w, list[:min(len(list), mostJobs)], err)
+	reply(w, jobRows(list[:min(len(list), mostJobs)]), err)
+}
+
+type jobRow struct {
+	message.Job
+	// Family is its key in coresByFamily.
+	Family string `json:"family"`
+}
+
+func jobRows(list []message.Job) (rows []jobRow) {
+	for _, job := range list {
+		rows = append(rows, jobRow{job, fmt.Sprint(job.Family)})
+	}
+	return rows
+}
+
+// coresByFamily has, for each job, the kernels that its living processes have used.
+func coresByFamily(list []message.Process) map[string][]int {
+	cores := map[string][]int{}
+	for _, p := range list {
+		family := fmt.Sprint(p.Family)
+		cores[family] = append(append(cores[family], p.Kernel), p.Others...)
+	}
+	for family, ids := range cores {
+		slices.Sort(ids)
+		cores[family] = slices.Compact(ids)
+	}
+	return cores
 }
 
 func (s *Server) fault(w http.ResponseWriter, r *http.Request) {

@@ -190,4 +190,12 @@ type Job struct {
 	// WaitsFor and Place are those of its Waiter, if it is Queued.
 	WaitsFor string `json:"waits_for,omitempty"`
 	Place    int    `json:"place,omitempty"`
+	// Family is that of its processes.
+	Family Family `json:"-"`
+}
+
+// A Family is the kernels' own name for a job.
+type Family struct {
+	Home   int
+	Serial uint64
 }

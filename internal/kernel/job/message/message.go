@@ -334,4 +334,7 @@ type Process struct {
 	Memory  uint64   `json:"memory_bytes"`
 	Name    string   `json:"name"`
 	Args    []string `json:"args"`
+	Family  Family   `json:"-"`
+	// Others are the kernels besides its home that its threads have run on.
+	Others []int `json:"-"`
 }
