@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
@@ -59,7 +58,7 @@ type knownShift struct {
 const (
 	mostKnownShifts = 256
 	// leastToldMove is the longest race with the host. Two comparisons of the same clocks may differ by less.
-	leastToldMove = time.Second
+	leastToldMove foldermsg.Shift = 1e9
 )
 
 // noteIfShifted tells a new job that its folder's times have moved against the chip's own. Nothing shows which of its files
@@ -67,11 +66,11 @@ const (
 func (g *gateway) noteIfShifted(f *folder, mount uint32) {
 	known := knownShift{f.name, f.absence.shift}
 	if i := slices.IndexFunc(g.shifts, func(k knownShift) bool { return k.folder == f.name }); i >= 0 {
-		if move := time.Duration(known.shift - g.shifts[i].shift).Abs(); move < leastToldMove {
+		if move := max(known.shift-g.shifts[i].shift, g.shifts[i].shift-known.shift); move < leastToldMove {
 			known = g.shifts[i]
 		} else {
-			g.report(mount, "", fmt.Sprintf("a clock has been set since this folder's last job, which moved its times by %v against those in /tmp and volumes: "+
-				"begin a build afresh that has files in both", move.Round(time.Second)))
+			g.report(mount, "", fmt.Sprintf("a clock has been set since this folder's last job, which moved its times by %.0f s against those in /tmp and volumes: "+
+				"begin a build afresh that has files in both", float64(move)/1e9))
 		}
 		g.shifts = slices.Delete(g.shifts, i, i+1)
 	} else if len(g.shifts) == mostKnownShifts {
