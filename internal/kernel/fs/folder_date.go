@@ -58,7 +58,7 @@ type knownShift struct {
 const (
 	mostKnownShifts = 256
 	// leastToldMove is the longest race with the host. Two comparisons of the same clocks may differ by less.
-	leastToldMove foldermsg.Shift = 1e9
+	leastToldMove = foldermsg.Shift(node.Second)
 )
 
 // noteIfShifted tells a new job that its folder's times have moved against the chip's own. Nothing shows which of its files
@@ -70,7 +70,7 @@ func (g *gateway) noteIfShifted(f *folder, mount uint32) {
 			known = g.shifts[i]
 		} else {
 			g.report(mount, "", fmt.Sprintf("a clock has been set since this folder's last job, which moved its times by %.0f s against those in /tmp and volumes: "+
-				"begin a build afresh that has files in both", float64(move)/1e9))
+				"begin a build afresh that has files in both", float64(move)/float64(node.Second)))
 		}
 		g.shifts = slices.Delete(g.shifts, i, i+1)
 	} else if len(g.shifts) == mostKnownShifts {
