@@ -23,8 +23,7 @@ So a job may still slip in. The upgrade finds it on the copy, runs the old chip 
 ## Not done
 - `attach` and `cp` do not wait. They fail while the chip is stopped, and can be repeated.
 - A client from outside that begins while the hosts are stopped fails: their ports are closed, or have the keys of the copy.
-- **Rolling upgrades.** The version is one hash of all the source. The plan: hash apart what a replay, a frame, an RPC or a state file depends on, and compare only that between hosts. A host is then replaced by today's take-over and hand-back, and its
-  [memos](bugs/a7-majority-waits-for-one-instance.md) outlast that. The hard part is the line between the two: the controller, the supervisor and the folders' server all speak to their peers, and a hash of their types does not cover what they mean.
+- **Rolling upgrades.** They were [built later](rolling-upgrades.md).
 
 **A failure under load.** A command from outside became the new program as soon as one restarted host refused the old one. The new one had seen no drain, so it ended with 125 when the hosts had yet to join each other.
 It is now told by a variable that it was waiting. `TestJobsWaitThroughAnUpgradeOfManyHosts` had shown it once, at a load of 200.

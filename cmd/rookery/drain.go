@@ -88,7 +88,7 @@ func (f *stateFlag) openForJob(ctx context.Context, timeout *time.Duration, argv
 		c, door, err = f.enter(ctx)
 		switch {
 		case errors.Is(err, chip.ErrDraining):
-		case f.address == "" && err == nil && c.Build != release.Version():
+		case f.address == "" && err == nil && !release.Shares(c.Build):
 			return nil, nil, errors.Join(c.CheckBuild(), become(c.Path(statedir.BinaryName), argv))
 		case f.address == "" && err == nil && !c.IsRunning():
 			door.Close()

@@ -38,6 +38,9 @@ Under srun, with a chip that names no hosts, the nodes are the hosts and DIR is 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		ctx, stop := interruptible(cmd)
 		defer stop()
+		if chip.HasRolled() {
+			return chip.ServeOn(ctx, sayLine)
+		}
 		if *resume {
 			return resumeShare(ctx, *state, *key)
 		}

@@ -36,10 +36,12 @@ func upgradeCommand() *cobra.Command {
 	}
 	cmd.Long = cmd.Short + `.
 
-It waits for running jobs, stops the chip, and makes a new one with the same contents in the same folder.
+If this version can share the chip (see "rookery version"), it takes the old one's place while jobs go on. Run it on each host, in any order.
+
+Otherwise it waits for running jobs, stops the chip, and makes a new one with the same contents in the same folder.
 If it fails or is interrupted, nothing is lost: run it again. The old chip is kept in DIR/previous.
 
-For a chip on many hosts, run it on every host at the same time, and then start "rookery host" as before.`
+For a chip on many hosts, run it then on every host at the same time, and start "rookery host" as before.`
 	opts := upgrade.Options{Say: sayLine}
 	cmd.Flags().StringVar(&opts.State, "state", "", "the chip's state folder, `DIR`"+stateDefault)
 	cmd.Flags().StringVar(&opts.OldBinary, "old", "", "the `BINARY` that made the chip (default: the copy in its folder)")

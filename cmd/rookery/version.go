@@ -16,8 +16,8 @@ func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Name this release",
-		Long: `Name this release. After the plus sign comes a hash of its source.
-Builds that agree in both can share a chip. Any other needs "rookery upgrade".`,
+		Long: `Name this release. After the plus sign come two hashes of its source.
+Builds that agree in the first can share a chip, and "rookery upgrade" changes from one to the other while jobs run.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			_, err := fmt.Println("rookery version", version())

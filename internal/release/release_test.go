@@ -39,7 +39,7 @@ func TestOnlySourceCounts(t *testing.T) {
 		for i := 0; i < len(namesAndTexts); i += 2 {
 			source[namesAndTexts[i]] = &fstest.MapFile{Data: []byte(namesAndTexts[i+1])}
 		}
-		sum, err := hashSource(source)
+		sum, _, err := hashSource(source)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -62,7 +62,7 @@ func TestOnlySourceCounts(t *testing.T) {
 
 func BenchmarkVersion(b *testing.B) {
 	for b.Loop() {
-		if _, err := hashSource(rookery.Source); err != nil {
+		if _, _, err := hashSource(rookery.Source); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -27,6 +27,7 @@ import (
 const (
 	drainByte = iota
 	doorByte
+	turnByte // roll.go
 )
 
 // A stateLock is shared by all who take it.

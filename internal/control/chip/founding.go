@@ -59,6 +59,8 @@ type greeting struct {
 	FounderCores []int
 	// Down says that it has been taken down, and is about to end.
 	Down bool
+	// HasTurn says that it is about to roll, or does (roll.go).
+	HasTurn bool `json:",omitempty"`
 	// Record is its store's, of revoked keys.
 	Record record
 }

@@ -33,13 +33,13 @@ type Share struct {
 	// Here is this machine's place among the hosts.
 	Here int
 	// Listener is at this host's address. Serve closes it.
-	Listener net.Listener
+	Listener net.Listener `json:"-"`
 	// Key is the chip's secret: see LoadKey.
-	Key []byte
+	Key []byte `json:"-"`
 	// KeyFile is the absolute path of the file that has it.
 	KeyFile string
 	// Say is told how things stand.
-	Say func(string)
+	Say func(string) `json:"-"`
 	// Succeeds says that a new chip takes the place of another, and so must make do with the hosts that that had. The Description then has their
 	// present addresses, and Filed those that this host's chip file last gave.
 	Succeeds bool
@@ -47,7 +47,7 @@ type Share struct {
 	// Archive is the sum of one that a new chip is to begin with, if this host has been given any. Fill is called on just one such
 	// host, once the chip runs. It must end with Filled.
 	Archive string
-	Fill    func(ctx context.Context, c *Chip) error
+	Fill    func(ctx context.Context, c *Chip) error `json:"-"`
 }
 
 // Serve runs the share, with its state in a folder of this machine, until ctx is done or the chip is
@@ -121,6 +121,12 @@ func (s Share) Serve(ctx context.Context, state string) error {
 		c.Close()
 		return beginAgain()
 	}
+	if next, is := err.(nextProgram); is {
+		if c.Close(); ctx.Err() == nil { // what did not stop cleanly recovers
+			return s.become(next, c.State)
+		}
+		err = hostfile.Remove(c.Path(RestartMark))
+	}
 	if theirs, is := err.(outvoted); is && stopErr == nil {
 		closeRPCServer() // which ends the controller
 		c.Close()
@@ -179,6 +185,9 @@ func (s Share) open(state string) (c *Chip, err error) {
 		}
 	}
 	if err := hostfile.Remove(c.Path("down")); err != nil { // now, so that a `down` which comes while this host waits is not lost
+		return nil, err
+	}
+	if err := hostfile.Remove(c.Path(nextProgramName)); err != nil {
 		return nil, err
 	}
 	if err := hostfile.Remove(c.Files().stockedFile()); err != nil { // it may have missed jobs, or lost files, since then
@@ -370,7 +379,11 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller.Controller, fo
 		} else if st != nil {
 			err = c.checkHistory(ctx, st)
 		}
-		return err != nil || c.processes().IsDown() || !c.IsDescribed()
+		if err != nil || c.processes().IsDown() || !c.IsDescribed() {
+			return true
+		}
+		err = s.askedToRoll(c)
+		return err != nil
 	})
 	if err == nil && len(c.Hosts) > 1 && c.IsDescribed() {
 		c.finishSpares()

@@ -45,6 +45,8 @@ type HostStatus struct {
 	Reason string `json:"reason,omitempty"`
 	// Kernels are those whose own instances it has.
 	Kernels []int `json:"kernels"`
+	// Version is that of its program, if it answers.
+	Version string `json:"version,omitempty"`
 	// Vitals are what its health is judged by.
 	Vitals members.Vitals `json:"vitals,omitzero"`
 
@@ -88,7 +90,7 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 		if c.IsOutside() {
 			c.Instances().Knowing(o.Heartbeat.Decrees)
 		}
-		if s.Vitals = o.Heartbeat.Vitals; err == nil && s.Member {
+		if s.Version, s.Vitals = o.Version, o.Heartbeat.Vitals; err == nil && s.Member {
 			heartbeats[host] = &o.Heartbeat
 		}
 		switch {

@@ -64,7 +64,7 @@ func (c *Chip) Replay(b Bundle) (failure, err error) {
 		return nil, *away.Load()
 	case !errors.Is(err, replica.ErrBadBundle):
 		return err, nil
-	case c.Build != release.Version(): // a format that is not known looks like damage
+	case !release.Shares(c.Build): // a format that is not known looks like damage
 		return nil, fmt.Errorf("the bundle of kernel %d was written by another build of rookery, and this one cannot read it: replay it with that build", b.Kernel)
 	}
 	return nil, err

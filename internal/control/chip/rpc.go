@@ -117,6 +117,8 @@ type outcome struct {
 	Trees       []image.Hash         `json:",omitempty"`
 	Answer      members.Answer       `json:",omitzero"`
 	Heartbeat   controller.Heartbeat `json:",omitzero"`
+	// Version is that of the program which has given a Heartbeat.
+	Version string `json:",omitempty"`
 	// Decrees are those that a host knew when it had been taken down.
 	Decrees []members.Decree `json:",omitempty"`
 	// Afar are the members that it knew to be behind tunnels.

@@ -15,6 +15,7 @@ import (
 
 	"rookery/internal/control/controller"
 
+	"rookery/internal/release"
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/wait"
 )
@@ -46,7 +47,7 @@ func (o *rpcServer) greeting() greeting {
 		Process: o.process, Here: c.Here, Description: c.Description, Founders: c.Founders, ImageName: c.ImageName, Image: c.Image,
 		Decrees: c.Membership().Decrees(), HostMemory: c.HostMemory, Booted: booted, Filed: c.Filed, Moves: c.Instances().Moves, Mixed: c.MayBeMixed(),
 		JobBase: c.JobBase, Succession: o.succession, Unfilled: c.IsUnfilled(), Weights: c.Weights, Cores: c.HostCores, FounderCores: c.FounderCores,
-		Archive: c.archive, Filler: c.filler, Down: c.processes().IsDown(), Record: c.readRecord(),
+		Archive: c.archive, Filler: c.filler, Down: c.processes().IsDown(), HasTurn: c.hasTurn(), Record: c.readRecord(),
 	}
 }
 
@@ -120,9 +121,10 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *hostnet.Pas
 	case e.Verb == census:
 		c.takePartAsHost(ctx, conn)
 		return
-	case e.Verb == feel && s == nil:
 	case e.Verb == feel:
-		answer.Heartbeat = s.FullHeartbeat(e.Known)
+		if answer.Version = release.Version(); s != nil {
+			answer.Heartbeat = s.FullHeartbeat(e.Known)
+		}
 	case e.Verb == keepFeeling && s != nil:
 		s.AnswerHeartbeats(conn, e.From)
 		return

@@ -18,6 +18,7 @@ import (
 //
 //	upgrade/lock              held by the one process that works here
 //	upgrade/was-up            says that the old chip ran when the upgrade began
+//	upgrade/rolling           says that a chip has been stopped, only to go on with another program
 //	upgrade/copy/             the copy of the old chip, from which upgrade/archive is exported
 //	upgrade/new/              the staged chip
 //	upgrade/old/              where the old chip's files gather, its chip.json first
@@ -33,6 +34,7 @@ const (
 
 	lockName       = "lock"
 	wasUpName      = "was-up"
+	rollingName    = "rolling"
 	incompleteName = "incomplete" // says that the new chip lacks some job's own files
 	copyName       = "copy"
 	archiveName    = "archive"

@@ -63,7 +63,7 @@ func findOldBinary(ctx context.Context, c *chip.Chip, given string) (*oldChip, e
 		return nil, fmt.Errorf("cannot tell the version of %s (%w): give a build of %s with --old BINARY", path, err, release.Describe(c.Build))
 	case version != c.Build && release.IsFirst(c.Build):
 		return nil, fmt.Errorf("%s is not the binary that made the chip in %s: that is %s, and in that release even a rebuild differs", path, c.State, release.Describe(c.Build))
-	case version != c.Build:
+	case !release.Compatible(version, c.Build):
 		return nil, fmt.Errorf("%s is %s, and the chip in %s was made by %s", path, release.Describe(version), c.State, release.Describe(c.Build))
 	}
 	return &oldChip{path: path, chip: c}, nil

@@ -53,7 +53,7 @@ func CheckRestored(state string) error {
 
 // AwaitRestored returns once a chip that some host is filling from an archive has that.
 func AwaitRestored(ctx context.Context, state string) error {
-	if c, err := chip.Open(state); err == nil && c.Build == release.Version() {
+	if c, err := chip.Open(state); err == nil && release.Shares(c.Build) {
 		if err := c.AwaitFiller(ctx); err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 // Package upgrade moves a chip from the release that made it to this one. docs/upgrades.md is its manual, and spec/upgrade its model.
 //
-// No log or checkpoint crosses a release. The old chip is stopped, and its own binary runs a copy of it, which is exported. A new chip
+// One that can share the chip only takes the place of its processes (roll.go). Otherwise no log or checkpoint crosses. The old chip is stopped, and its own binary runs a copy of it, which is exported. A new chip
 // is made from that archive in a staging folder, and checked. Only then does it take the old one's place (folder.go).
 //
 // Invariant: until the commit, nothing is done to the old chip but to drain it, and to stop and start it.
@@ -63,8 +63,12 @@ func Run(ctx context.Context, opts Options) error {
 			return err
 		}
 	}
-	if c.Build == release.Version() || f.phase() == committed {
-		return h.finishEarlier(ctx, c)
+	if release.Shares(c.Build) || f.phase() == committed {
+		if finished, err := h.finishEarlier(ctx, c); finished || err != nil {
+			return err
+		}
+		drain.Close()
+		return h.roll(ctx, c)
 	}
 	h.old, err = findOldBinary(ctx, c, opts.OldBinary)
 	if err != nil {
@@ -185,22 +189,21 @@ func (h *host) giveUp(ctx context.Context, cause error) error {
 	return errors.Join(fmt.Errorf("%w; the old chip stands: %s", cause, stands), h.discardWork())
 }
 
-// finishEarlier is for a folder whose chip is the new one already.
-func (h *host) finishEarlier(ctx context.Context, c *chip.Chip) error {
+// finishEarlier is for a folder whose chip this program can run. It reports whether an upgrade had been interrupted there.
+func (h *host) finishEarlier(ctx context.Context, c *chip.Chip) (bool, error) {
 	unfinished := h.phase() == committed || h.wasUp() || exists(h.work(incompleteName))
 	if h.phase() == committed {
 		if err := h.moveIn(); err != nil {
-			return err
+			return true, err
 		}
 	}
 	if len(c.Hosts) > 1 && c.Here == 0 && exists(h.path(previousName)) {
 		answerStragglers(ctx, c)
 	}
 	if unfinished {
-		return h.conclude(ctx)
+		return true, h.conclude(ctx)
 	}
-	h.Say(fmt.Sprintf("the chip in %s has this version already", h.dir))
-	return h.discardWork()
+	return false, nil
 }
 
 // conclude is the last step, for a folder that holds the new chip.

@@ -353,7 +353,7 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 		answerRPC = func(ctx context.Context, conn net.Conn) { rpcServer.(UserServer).AnswerUser(ctx, conn, pass) }
 	}
 	switch id := req.Instance; {
-	case req.Build != c.Build:
+	case !release.Compatible(req.Build, c.Build):
 		_ = writeJSON(far, reply{fmt.Sprintf("it runs %s and this is %s; use one binary everywhere, or builds of one source: "+
 			"`rookery upgrade --state DIR` on every host moves a chip to another", release.Describe(c.Build), release.Describe(req.Build)), true})
 		return

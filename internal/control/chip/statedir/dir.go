@@ -62,7 +62,7 @@ type Dir struct {
 	OwnMemory config.Bytes `json:"own_memory,omitempty"`
 	// HostCores is how many cores this host had then.
 	HostCores int `json:"host_cores"`
-	// Build is the release.Version that made the chip. No other could replay its logs.
+	// Build is the release.Version that made the chip. Only one that is release.Compatible can replay its logs.
 	Build string `json:"build"`
 	// BinaryID is the hostfile.Build of that program. It only spares the same binary the 2 ms that it takes to hash its source.
 	BinaryID string `json:"binary_id,omitempty"`

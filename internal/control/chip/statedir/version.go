@@ -24,12 +24,12 @@ func SwitchMark(state, birth string) string {
 	return filepath.Join(state, UpgradeFolder, "switching-"+birth)
 }
 
-// CheckBuild fails unless this program was built from the same source as the one that made the chip.
+// CheckBuild fails unless this program can share the chip with the one that made it.
 func (d *Dir) CheckBuild() error {
 	if hostfile.Exists(SwitchMark(d.State, d.Birth)) {
 		return fmt.Errorf("an upgrade of the chip in %s has not finished: run `rookery upgrade --state %[1]s` again", d.State)
 	}
-	if d.BinaryID != "" && d.BinaryID == hostfile.Build() || d.Build == release.Version() {
+	if d.BinaryID != "" && d.BinaryID == hostfile.Build() || release.Shares(d.Build) {
 		return nil
 	}
 	upgrade, maker := "rookery upgrade --state "+d.State, d.Path(BinaryName)

@@ -64,6 +64,15 @@ func main() {
 		for i := range 50 {
 			os.Stdout.Write(bytes.Repeat([]byte{byte(i)}, 60_000))
 		}
+	case "count": // until its folder has a file called stop
+		file := must(os.Create("counted"))
+		for line := 1; ; line++ {
+			must(fmt.Fprintln(io.MultiWriter(file, os.Stdout), line))
+			if _, err := os.Stat("stop"); err == nil {
+				return
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
 	case "sleep":
 		fmt.Println("asleep")
 		time.Sleep(time.Hour)
