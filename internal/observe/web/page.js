@@ -198,7 +198,8 @@ function drawHealth() {
   const faults = describeFaults(latest.faults), missing = keepers.filter(k => k.state !== "up").map(k => k.id);
   $("health").textContent = isDown(latest) ? "The chip is down: no instance runs." : [
     `kernels: ${tally(kernels)}`, `instances: ${tally(instances)}`,
-    ...keepers.length ? [`keepers: ${tally(keepers)}${missing.length ? ` (${spans(missing)})` : ""}`] : [], `take-overs: ${counters.takeovers}`, ...faults,
+    ...keepers.length ? [`keepers: ${tally(keepers)}`] : [], `take-overs: ${counters.takeovers}`,
+    ...missing.length ? ["keepers missing: " + spans(missing)] : [], ...faults,
   ].join(" · ");
   const sound = !warnings.length && !faults.length && !missing.length && kernels.every(k => k.state === "running") && instances.every(i => i.state === "up");
   $("health").className = sound ? "" : "trouble";

@@ -5,7 +5,7 @@
   const want = (what, got, wanted) => { if (got !== wanted) throw new Error(`${what} is "${got}", and not "${wanted}"`); };
   await rest();
   want("the header", $("health").textContent,
-    "kernels: 8 running · instances: 8 up · keepers: 1 up, 1 down (9) · take-overs: 0 · cut off: 6-8 · messages delayed by 5 ms");
+    "kernels: 8 running · instances: 8 up · keepers: 1 up, 1 down · take-overs: 0 · keepers missing: 9 · cut off: 6-8 · messages delayed by 5 ms");
   await fetch("replace?up");
   await rest();
   want("the number of cells", $("cores").querySelectorAll("button").length, 258);
