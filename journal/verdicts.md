@@ -141,3 +141,4 @@ Seed 982187253 on 32 cores, whose load passed 200: 55 scenes, 553 faults, 373,93
 **The cause** showed with two seeds. The job had a folder on a host whose state folder a later fault emptied, and only that folder says what a host serves. So the job waited for an `attach`, as the contract now has it, while the scene waited for the job's result before it attached.
 We had guessed that an outside client's server had died, but no fault of that scene strikes one. The scene now attaches first only if the job shows as waiting for its folder and its host has lost its state folder since the job began. It still wants the right sums, and no help otherwise.
 With both seeds it then passed, and one run took that way, after a wipe of the job's host.
+The independent check accepted that, and had an old copy that still names the folder excepted. It noted that the manual had not named this case: 0.3.0's job went on from its cache there. The changelog now does.

@@ -37,10 +37,13 @@ Every try above kept a guests' date that never goes back, and so a shift that dr
 
 Left: on such a machine, a new shift moves the folder's times against those in /tmp and volumes. Linux would have stepped one clock for both. A product in /tmp that is less than the step older than an edit can then seem newer. A shift for each stretch of the host's time would mend a step forward, and was not built.
 
-## Why no shift is right, and what a job is told
+## What stays, and what a job is told
 Between two jobs nothing of Rookery's need run on the folder's machine. Let its clock be found ahead by d, with a source dated t and a product in /tmp dated p, where t - d < p < t.
 If the source was edited before the step, it is newer than the product. If it was edited after the step, it is older. Both histories leave the same file, the same clocks and the same chip, and `find -newer` has opposite answers on Linux.
 A shift for each stretch of time would need the moment of the step, which Linux does not keep. To err towards a rebuild would take knowing which of two files is the product.
+
+**That proves less than we first claimed.** The independent check showed that it needs a product that was made between two comparisons of the clocks, by a job with no folder on that machine.
+If the product is older than the last comparison, as in the reproducer, a list of moments and shifts would give the right order. That was not built: files from before a clock was mended would keep the old shift for good, so their times would no longer pass unchanged.
 
 So the move stays, with [a reproducer](../../test/open/bd2-a-set-clock-moves-a-folders-times), and is no longer silent. The gateway remembers the shifts of the last 256 folders, and the job that first has another, by a second or more, gets a note.
 The test is `TestTheNextJobIsToldThatItsFoldersTimesHaveMoved`. A smaller move is within the race with the host that the contract allows. A chip that has been upgraded or restored from an archive has forgotten the shifts.

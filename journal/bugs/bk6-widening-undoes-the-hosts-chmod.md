@@ -19,10 +19,13 @@ git writes each object through a file of mode 444, so a refusal would break it i
 
 **Cost** A process and a namespace for each such call, in the place of two calls of `chmod`. That was not measured.
 
-## Why the rest stays, and what a job is told
+## What stays, and what a job is told
 With no privilege and no namespace, a new server can write a read-only file only after a `chmod`, and that call sets the whole mode. A `chmod` of the host's between the server's look and its own leaves no trace of its value.
 One that sets the owner's write bit while the mode is wide cannot be told from the server's own by any look. To refuse instead would make the loss of a server cost git its objects.
 
-But the server can tell *that* it has happened. inotify merges equal events only if they are adjacent, so with the file and its directory both watched, each call gives one. If a widening counts more than its own, the command names the file.
+**That holds only after a server is lost,** as the independent check showed. Until then a descriptor from the file's making or opening would do, and that was not built.
+The server keeps none that can write, since the host's `IN_CLOSE_WRITE`, and the leases that show whether another program has the file, depend on that.
+
+The server can tell *that* it has happened. inotify merges equal events only if they are adjacent, so with the file and its directory both watched, each call gives one. If a widening counts more than its own, the command names the file.
 That has [a reproducer](../../test/open/bk6-widening-undoes-the-hosts-chmod), and `TestAChmodThatMeetsAWideningIsToldOf`. inotify watches no file that its user may not read, so there nothing can tell, and it may merge a call through a link in another directory.
 It costs seven system calls for each widening.

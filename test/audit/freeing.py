@@ -48,6 +48,7 @@ class Sleeper:
     async def _bring_folder_back(self):
         """Only a host's state folder says which folders it serves. If that has been lost, the job waits for an `attach`. Otherwise it needs none."""
         if self.home.states_lost == self.states_lost or self.client and self.client.returncode is None: return
+        if glob.glob(f"{self.home.state}/folders/*-{os.stat(self.folder).st_ino:x}-*"): return  # an old copy that has it
         self.rig.history.note("forgotten folder", place=self.place, machine=self.home.name)
         self.client = await self.home.client("attach", self.job)
 
