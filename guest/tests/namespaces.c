@@ -413,12 +413,8 @@ MOUNT_CASE(network_namespace_has_its_own_loopback) {
 }
 
 CHIP_CASE(other_kinds_are_refused) {
-    int kinds[] = {CLONE_NEWPID, CLONE_NEWCGROUP};
-    for (int i = 0; i < COUNT(kinds); i++) {
-        CHECK_ERR(unshare(kinds[i]), EINVAL);
-        CHECK_ERR(fork_with(kinds[i]), EINVAL);
-    }
-    ABSENT("/proc/self/ns/pid");
+    CHECK_ERR(unshare(CLONE_NEWTIME), EINVAL);
+    ABSENT("/proc/self/ns/time");
 }
 
 MOUNT_CASE(lowered_limit_counts_the_objects_that_there_are) {

@@ -36,11 +36,13 @@ const (
 
 // The flags of clone, unshare and setns that name the kinds of namespace which a chip has.
 const (
-	CLONE_NEWNS   = 0x20000
-	CLONE_NEWUTS  = 0x4000000
-	CLONE_NEWIPC  = 0x8000000
-	CLONE_NEWNET  = 0x40000000
-	CLONE_NEWUSER = 0x10000000
+	CLONE_NEWNS     = 0x20000
+	CLONE_NEWUTS    = 0x4000000
+	CLONE_NEWIPC    = 0x8000000
+	CLONE_NEWNET    = 0x40000000
+	CLONE_NEWUSER   = 0x10000000
+	CLONE_NEWPID    = 0x20000000
+	CLONE_NEWCGROUP = 0x2000000
 )
 
 // The commands of ioctl for a namespace.

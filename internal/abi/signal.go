@@ -101,6 +101,7 @@ const (
 const (
 	SI_USER     = 0
 	SI_KERNEL   = 0x80
+	SI_QUEUE    = -1
 	SI_TIMER    = -2
 	SI_MESGQ    = -3
 	SI_TKILL    = -6
@@ -128,6 +129,8 @@ const (
 // most kinds lay it out.
 type SigInfo struct {
 	Signal Signal
+	// HasPID says that PID is one of the chip's, which the receiver may know by another number.
+	HasPID bool
 	Errno  uint16 // only from a seccomp filter
 	Code   int32
 	PID    int32  // or a timer's id, or the low half of an address
@@ -158,5 +161,5 @@ func (s SigInfo) Bytes() []byte {
 // ParseSigInfo is the reverse of Bytes.
 func ParseSigInfo(b []byte) SigInfo {
 	word := func(at int) int32 { return int32(binary.LittleEndian.Uint32(b[at:])) }
-	return SigInfo{Signal(b[0]), uint16(word(4)), word(8), word(16), word(20), binary.LittleEndian.Uint64(b[24:])}
+	return SigInfo{Signal(b[0]), false, uint16(word(4)), word(8), word(16), word(20), binary.LittleEndian.Uint64(b[24:])}
 }

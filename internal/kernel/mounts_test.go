@@ -16,7 +16,7 @@ func TestMounts(t *testing.T) {
 	watched := func(guest *program, name string, seed uint64, round int) error {
 		return useMounts(guest, name, seed, 3+round%4, round%2*2000, round%3 == 1)
 	}
-	for _, subject := range []string{"mounts", "namespaces"} {
+	for _, subject := range []string{"mounts", "namespaces", "pids"} {
 		eachCase(t, subject, 2, plain)
 		t.Run(subject+"_watched", func(t *testing.T) {
 			eachSeed(t, 1, casesOf(t, subject, watched, "testdata/watching.c", "-Wl,--wrap=chdir"))
@@ -38,4 +38,21 @@ func useMounts(guest *program, name string, seed uint64, kernels, leastMoves int
 		return err
 	}
 	return chip.RunUntil(chip.Whole)
+}
+
+// TestInPIDNamespaces runs the cases of the subjects that pass pids in a PID namespace, where any that is not translated is wrong.
+func TestInPIDNamespaces(t *testing.T) {
+	t.Parallel()
+	run := func(guest *program, name string, seed uint64, round int) error {
+		if name == "process_one_outlives_a_kill" { // the chip's
+			return nil
+		}
+		return useMounts(guest, name, seed, 4+round%3, round%2*2000, round%2 == 1)
+	}
+	for _, subject := range []string{"process", "signal", "ptrace", "futex", "timer", "terminal", "sysv", "queue", "locks", "owners", "proc"} {
+		t.Run(subject, func(t *testing.T) {
+			t.Parallel()
+			eachSeed(t, 1, casesOf(t, subject, run, "testdata/numbered.c", "-Wl,--wrap=chdir"))
+		})
+	}
 }

@@ -27,6 +27,8 @@ type Credentials struct {
 	Tenant uint64
 	// Namespaces is nil while all are those in which the job began.
 	Namespaces *[NamespaceKinds]Namespace
+	// BornIn is nil unless Namespaces is set: see PIDs.
+	BornIn *PIDNamespace
 }
 
 // IDs are the four that a thread has of a user, or of a group. FS is the one for files.

@@ -14,6 +14,8 @@ const (
 	UTSKind
 	IPCKind
 	NetworkKind
+	PIDKind
+	CgroupKind
 	NamespaceKinds
 )
 
@@ -22,11 +24,12 @@ var namespaceKinds = [NamespaceKinds]struct {
 	flag uint64
 }{
 	UserKind: {"user", abi.CLONE_NEWUSER}, MountKind: {"mnt", abi.CLONE_NEWNS}, UTSKind: {"uts", abi.CLONE_NEWUTS},
-	IPCKind: {"ipc", abi.CLONE_NEWIPC}, NetworkKind: {"net", abi.CLONE_NEWNET},
+	IPCKind: {"ipc", abi.CLONE_NEWIPC}, NetworkKind: {"net", abi.CLONE_NEWNET}, PIDKind: {"pid", abi.CLONE_NEWPID},
+	CgroupKind: {"cgroup", abi.CLONE_NEWCGROUP},
 }
 
 // NamespaceFlags has the Flag of every kind.
-const NamespaceFlags = abi.CLONE_NEWUSER | abi.CLONE_NEWNS | abi.CLONE_NEWUTS | abi.CLONE_NEWIPC | abi.CLONE_NEWNET
+const NamespaceFlags = abi.CLONE_NEWUSER | abi.CLONE_NEWNS | abi.CLONE_NEWUTS | abi.CLONE_NEWIPC | abi.CLONE_NEWNET | abi.CLONE_NEWPID | abi.CLONE_NEWCGROUP
 
 // String is its name in /proc/PID/ns.
 func (k NamespaceKind) String() string { return namespaceKinds[k].name }
@@ -42,6 +45,8 @@ type Namespace struct {
 	ID NamespaceID
 	// Owner is the user namespace in which it was made. A user namespace is its own.
 	Owner *UserNamespace
+	// PIDs is set for that kind alone.
+	PIDs *PIDNamespace
 }
 
 // A UserNamespace is never changed in place. nil stands for the first, in which all ids are the chip's own.
@@ -71,7 +76,7 @@ func (u *UserNamespace) Unfinished() bool {
 	return u != nil && (u.Maps[UserIDs] == nil || u.Maps[GroupIDs] == nil)
 }
 
-// Namespace returns the thread's of a kind.
+// Namespace returns the thread's of a kind, or for PIDKind its children's.
 func (c *Credentials) Namespace(kind NamespaceKind) Namespace {
 	if c == nil || c.Namespaces == nil {
 		return Namespace{}
@@ -99,7 +104,7 @@ func (c *Credentials) In(kind NamespaceKind, namespace Namespace) *Credentials {
 func (c *Credentials) Join(u *UserNamespace) *Credentials {
 	next := c.Get()
 	next.Effective, next.Permitted, next.Bounding, next.Inheritable, next.Ambient, next.Securebits = All, All, All, 0, 0, 0
-	return next.In(UserKind, Namespace{u.ID, u})
+	return next.In(UserKind, Namespace{ID: u.ID, Owner: u})
 }
 
 // NewUsers returns a user namespace within the thread's.

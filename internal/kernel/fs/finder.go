@@ -53,7 +53,7 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 			return c.Mounts.onPoint(v.node(e)), nil
 		}
 	case v.computed():
-		e, err = providers[v.Kind].Lookup(t, f.begin(c), dir.Inode.Serial, name)
+		e, err = providers[v.Kind].Lookup(t, f.begin(c, v), dir.Inode.Serial, name)
 		f.end(err)
 	case !dir.isMadeUp():
 		e = lookupTree(s.tree(n, v), dir, name)
@@ -62,9 +62,9 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 }
 
 // begin and end go around each step of a call of a Provider.
-func (f *finder) begin(c *Caller) *Query {
+func (f *finder) begin(c *Caller, v Volume) *Query {
 	if f.query == nil {
-		f.query = &Query{PID: c.PID, TID: c.TID, Files: c.Files, Job: c.Job, Credentials: c.Credentials}
+		f.query = &Query{PID: c.PID, TID: c.TID, Files: c.Files, Job: c.Job, PIDs: c.pidsOf(v), Credentials: c.Credentials}
 		if c.PID == Unborn {
 			f.query.Unborn = new(c.Context)
 		}

@@ -255,6 +255,7 @@ type computed struct {
 	// These say who opened it.
 	pid  int32
 	job  Volume
+	pids cred.NamespaceID
 	by   *cred.Credentials
 	text []byte
 	made bool
@@ -304,7 +305,7 @@ func (f *computed) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 
 func (f *computed) query(c *caps.Call) *Query {
 	if c.State == nil {
-		c.State = &Query{PID: f.pid, Job: f.job, Credentials: f.by}
+		c.State = &Query{PID: f.pid, Job: f.job, PIDs: f.pids, Credentials: f.by}
 	}
 	return c.State.(*Query)
 }

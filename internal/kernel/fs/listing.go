@@ -145,7 +145,7 @@ func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error)
 	case dir.Volume.writable():
 		p, err = s.listWritable(t, &op.query.Round, dir, after)
 	case dir.Volume.computed():
-		op.query.Job = l.context.Job
+		op.query.Job, op.query.PIDs = l.context.Job, l.context.pidsOf(dir.Volume)
 		p.Names, err = providers[dir.Volume.Kind].List(t, &op.query, dir.Inode.Serial)
 		p.Names = placeComputed(p.Names, after)
 	case !dir.isMadeUp():

@@ -26,10 +26,15 @@ func (m *MountCall) newSystem(t *node.Task) (made mount, err error) {
 		err = onlyOptions(m.Options, "newinstance", "ptmxmode", "mode", "gid")
 	case "proc", "sysfs", "devtmpfs":
 		// As on Linux, only the owner of the processes, the network and the devices that these show may mount them.
-		if !by.Capable(abi.CAP_SYS_ADMIN) {
+		v := &made.Root.Volume
+		v.Kind, err = Kind(slices.Index(systemTypes[:], m.Type)), onlyOptions(m.Options)
+		switch {
+		case v.Kind == Proc && by.AdministersPIDs():
+			v.Top = uint64(by.PIDs().Name())
+		case v.Kind == Sys && by.Administers(cred.NetworkKind), by.Capable(abi.CAP_SYS_ADMIN):
+		default:
 			return made, abi.EPERM
 		}
-		made.Root.Volume.Kind, err = Kind(slices.Index(systemTypes[:], m.Type)), onlyOptions(m.Options)
 	default:
 		err = abi.ENODEV
 	}

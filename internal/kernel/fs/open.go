@@ -188,7 +188,7 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 }
 
 func (p *Path) openComputed(t *node.Task, flags uint32) (caps.Ticket, error) {
-	file := &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job, by: p.caller.Credentials}
+	file := &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job, pids: p.caller.pidsOf(p.found.Volume), by: p.caller.Credentials}
 	if provider := file.addressed(); provider != nil {
 		version, err := provider.Version(t, &p.ask, p.found.Inode.Serial)
 		if err != nil {

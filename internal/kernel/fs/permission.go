@@ -127,7 +127,7 @@ func (p *Path) permit(t *node.Task, f Node, access uint32, w want) error {
 	switch stored := f.Type == abi.S_IFREG || f.Type == abi.S_IFDIR || f.Type == abi.S_IFLNK; {
 	case f.Volume.computed():
 		finder := &p.checks().finder
-		err := providers[f.Volume.Kind].Permit(t, finder.begin(&p.caller), f.Inode.Serial, access)
+		err := providers[f.Volume.Kind].Permit(t, finder.begin(&p.caller, f.Volume), f.Inode.Serial, access)
 		finder.end(err)
 		return err
 	case access&abi.W_OK != 0 && stored && (!f.Volume.mayChange() || p.stage == atEnd && p.restricted(abi.MS_RDONLY)):

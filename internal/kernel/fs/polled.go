@@ -44,7 +44,7 @@ func (p *Path) polled(t *node.Task, file *computed) (caps.File, error) {
 	if !polls {
 		return file, nil
 	}
-	polling, err := provider.Polling(t, p.finder.begin(&p.caller), p.found.Inode.Serial)
+	polling, err := provider.Polling(t, p.finder.begin(&p.caller, p.found.Volume), p.found.Inode.Serial)
 	switch p.finder.end(err); {
 	case polling == nil:
 		return file, err

@@ -1,9 +1,13 @@
 package fs
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
+	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/namespace"
 	"rookery/internal/kernel/node"
 )
 
@@ -40,21 +44,45 @@ type Addressed interface {
 
 // Unborn stands for the PID of a job's first process while its program is looked for, so that /proc/self/cwd and
 // /proc/self/root lead where they will once it runs. No process has it.
-const Unborn = abi.FUTEX_TID_MASK
+const Unborn = namespace.Nobody
 
 // A Query is one call of a Provider.
 type Query struct {
-	// These say who is looking. List is told only the Job, and Read and Write are told who opened the file, without Files.
+	// These say who is looking. List is told only the Job and the PIDs, and Read and Write are told who opened the file, without Files.
 	Credentials *cred.Credentials
 	PID, TID    int32
 	Files       *caps.Table
 	Job         Volume
+	// PIDs is the namespace whose numbers that mount of Proc shows, or 0 for the first.
+	PIDs       namespace.ID
+	Translator namespace.Translator
 	// Unborn is the caller's view, if its PID is Unborn.
 	Unborn *Context
 	// The rest is the Provider's to use. State holds a registered type.
 	Asks  [3]node.Ask
 	Round node.Round
 	State any
+}
+
+// pidsOf is Query.PIDs for a volume. A Proc that a guest has mounted has that as its Top.
+func (c *Context) pidsOf(v Volume) namespace.ID { return cmp.Or(namespace.ID(v.Top), c.PIDs) }
+
+// ProcessShift is where the number of a file in /proc/PID has the pid. The directory's own has nothing else.
+const ProcessShift = 34
+
+// ProcessOf is the Operation whose answer is the pid of an open /proc/PID, an int32. It fails with EBADF for any other file.
+type ProcessOf struct{}
+
+func init() { codec.Register(ProcessOf{}) }
+
+// Apply implements caps.Operation.
+func (ProcessOf) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	if dir, is := d.File().(*listing); is && dir.opened.Volume.Kind == Proc && d.Flags&abi.O_PATH == 0 {
+		if serial := dir.opened.Inode.Serial; serial != 0 && serial%(1<<ProcessShift) == 0 {
+			return int32(serial >> ProcessShift), nil
+		}
+	}
+	return nil, abi.EBADF
 }
 
 // A Link leads to a Path, to an open file, or else to a directory.

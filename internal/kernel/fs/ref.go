@@ -205,6 +205,8 @@ type Context struct {
 	// CwdMount and RootMount are nil unless a guest has mounted or unshared (mount_table.go).
 	CwdMount, RootMount *MountName
 	Umask               uint32
+	// PIDs, unless it is 0, is the PID namespace in which the job began, and which the /proc that it was given shows.
+	PIDs cred.NamespaceID
 	// Network is the job's, if that is open. Like the rest, it is inherited.
 	Network *netmsg.Rules
 	// Aliases is nil unless a stream of the job's may be in its folders (alias.go). It is never changed in place.

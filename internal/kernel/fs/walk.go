@@ -461,7 +461,7 @@ func (p *Path) link(t *node.Task) (Link, error) {
 	case p.finder.ask.Begun():
 		return Link{Cap: p.via}, nil
 	}
-	link, err := providers[p.found.Volume.Kind].Link(t, p.finder.begin(&p.caller), p.found.Inode.Serial)
+	link, err := providers[p.found.Volume.Kind].Link(t, p.finder.begin(&p.caller, p.found.Volume), p.found.Inode.Serial)
 	p.finder.end(err)
 	return link, err
 }

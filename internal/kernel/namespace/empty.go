@@ -5,7 +5,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// IPC and network namespaces begin empty. What is in them is spread over all kernels, and kept by the packages that know it.
+// IPC and network namespaces begin empty, and a cgroup namespace stays so. What is in them is spread over all kernels, and kept by the packages that know it.
 
 var emptyKinds [cred.NamespaceKinds]struct {
 	value    any

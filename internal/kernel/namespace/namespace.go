@@ -1,5 +1,5 @@
-// Package namespace keeps the state of the namespaces that guests make: a table of mounts, the maps of ids, the machine's names
-// or a network's interface.
+// Package namespace keeps the state of the namespaces that guests make: a table of mounts, the maps of ids, the machine's names,
+// a network's interface or the numbers of processes.
 //
 // Each is homed on the kernel where it was made, and its value is granted from there, whole, as package coherence says.
 // It lives while there is a caps.Ticket for it, which each of its processes has. It belongs to one job.
@@ -9,6 +9,7 @@
 package namespace
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -21,7 +22,7 @@ import (
 )
 
 func init() {
-	codec.Register(fetch{}, grant{}, recall{}, (*keeper)(nil), end{}, hold{}, Held{}, askOwner{}, cred.Namespace{})
+	codec.Register(fetch{}, grant{}, recall{}, (*keeper)(nil), end{}, hold{}, Held{}, describe{}, cred.Namespace{})
 }
 
 // An ID has a serial number, a home, a bit for a job's first, and a kind.
@@ -40,7 +41,7 @@ func idOf(name node.Name, kind cred.NamespaceKind) ID {
 // NewID is for a namespace that is to be made on n.
 func NewID(n *node.Node, kind cred.NamespaceKind) ID { return idOf(n.NewName(), kind) }
 
-// First names the one in which a job begins. Its home is the job's anchor. All jobs begin with the same users, IPC and network.
+// First names the one in which a job begins. Its home is the job's anchor. All jobs begin with the same of the other kinds.
 func First(job node.Name, kind cred.NamespaceKind) ID {
 	if kind != cred.MountKind && kind != cred.UTSKind {
 		job = node.Name{}
@@ -50,10 +51,10 @@ func First(job node.Name, kind cred.NamespaceKind) ID {
 
 // Of names the one that a thread of a job is in.
 func Of(job node.Name, thread *cred.Credentials, kind cred.NamespaceKind) ID {
-	if id := thread.Namespace(kind).ID; id != 0 {
-		return id
+	if kind == cred.PIDKind {
+		return cmp.Or(thread.PIDs().Name(), First(job, kind))
 	}
-	return First(job, kind)
+	return cmp.Or(thread.Namespace(kind).ID, First(job, kind))
 }
 
 // IsFirst reports whether First gave the ID.
@@ -73,8 +74,9 @@ type Record struct {
 	Value, Private any
 	// End, if it is set, is served here once the last ticket has gone, and must see to Remove.
 	End node.Request
-	// OwnerHold keeps the user namespace in which it was made, unless that is the first.
-	OwnerHold caps.Ticket
+	// OwnerHold keeps the user namespace in which it was made, unless that is the first. ParentHold does so for the PID namespace
+	// above one.
+	OwnerHold, ParentHold caps.Ticket
 	// Visitors are the other kernels that have ever been granted it.
 	Visitors node.Set
 
@@ -211,8 +213,10 @@ func (r *Record) Unlock(t *node.Task) { r.line.Unlock(t) }
 // Remove follows Recall, and ends the namespace.
 func (r *Record) Remove(n *node.Node) {
 	r.line.Abandon()
-	if r.OwnerHold.Cap != (caps.Cap{}) {
-		r.OwnerHold.Drop(n)
+	for _, hold := range [...]caps.Ticket{r.OwnerHold, r.ParentHold} {
+		if hold.Cap != (caps.Cap{}) {
+			hold.Drop(n)
+		}
 	}
 	caps.Unreserve(n, r.bytes)
 	delete(part.Of(n).records, r.ID)
@@ -300,19 +304,18 @@ func (h hold) Serve(t *node.Task) (any, error) {
 	return held, nil
 }
 
-// OwnerOf returns a namespace's Owner. It may return ErrWait, or ENOENT.
-func OwnerOf(t *node.Task, ask *node.Ask, id ID) (*cred.UserNamespace, error) {
+// Describe returns a namespace as Credentials have it. It may return ErrWait, or ENOENT.
+func Describe(t *node.Task, ask *node.Ask, id ID) (cred.Namespace, error) {
 	if IsFirst(id) {
-		return nil, nil
+		return cred.Namespace{}, nil
 	}
-	found, err := node.Do[cred.Namespace](t, ask, Home(id), askOwner{id})
-	return found.Owner, err
+	return node.Do[cred.Namespace](t, ask, Home(id), describe{id})
 }
 
-type askOwner struct{ ID ID }
+type describe struct{ ID ID }
 
-func (a askOwner) Serve(t *node.Task) (any, error) {
-	if r := Look(t.Node, a.ID); r != nil {
+func (d describe) Serve(t *node.Task) (any, error) {
+	if r := Look(t.Node, d.ID); r != nil {
 		return r.Namespace, nil
 	}
 	return nil, abi.ENOENT

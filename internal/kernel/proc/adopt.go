@@ -23,12 +23,13 @@ func (on SetSubreaper) Apply(a *Attributes) (uint64, error) {
 	return 0, nil
 }
 
-// adopt is served at a process, which passes it on to its parent unless it is a subreaper or Must take the children. It answers
-// with whoever has taken them, or Init if nobody has. ESRCH says that an ancestor has just ended, and the line has changed.
+// adopt is served at a process, which passes it on to its parent unless it is a subreaper or Must take the children. The last to be
+// asked is the Reaper of their PID namespace. It answers with whoever has taken them, or Init if nobody has.
+// ESRCH says that an ancestor has just ended, and the line has changed.
 type adopt struct {
-	PID      PID
-	Must     bool
-	Children []orphan
+	PID, Reaper PID
+	Must        bool
+	Children    []orphan
 
 	parent  *Process
 	telling node.Round
@@ -36,16 +37,21 @@ type adopt struct {
 
 func (r *adopt) Serve(t *node.Task) (any, error) {
 	for r.parent == nil {
-		if r.PID == Init {
+		if r.PID == Init && (r.Must || r.Reaper == Init) {
 			return Init, nil
+		} else if r.PID == Init {
+			r.PID = r.Reaper
 		}
-		p, err := Of(t.Node).find(t, r.PID)
-		if err != nil {
+		switch p, err := Of(t.Node).find(t, r.PID); {
+		case r.PID == r.Reaper && (err == abi.ESRCH || err == nil && p.Dying()): // they will all be killed
+			return Init, nil
+		case err != nil:
 			return nil, err
-		}
-		if p.Dying() || !r.Must && !p.attributes.Subreaper {
+		case !r.Must && p.attributes.reaper() != r.Reaper:
+			r.PID = r.Reaper
+		case p.Dying() || !r.Must && !p.attributes.Subreaper && !p.attributes.IsReaper:
 			r.PID, r.Must = p.attributes.Parent, false
-		} else {
+		default:
 			r.begin(t, p)
 		}
 	}
@@ -86,7 +92,7 @@ type handOver struct {
 func (h *handOver) step(t *node.Task, p *Process, toParent bool, children func() []orphan) error {
 	var request *adopt
 	if !h.ask.Begun() {
-		request = &adopt{PID: p.attributes.Parent, Must: toParent, Children: children()}
+		request = &adopt{PID: p.attributes.Parent, Reaper: p.attributes.reaper(), Must: toParent, Children: children()}
 	}
 	switch parent, err := node.Do[PID](t, &h.ask, t.Node.ID, request); {
 	case err == abi.ESRCH:

@@ -117,6 +117,10 @@ func faultAddress(info abi.SigInfo) uint64 { return uint64(uint32(info.PID)) | u
 
 // act does what the process wants done about the signal that the thread has taken.
 func (t *Thread) act() error {
+	if err := t.showSender(t.taken); err != nil {
+		return err
+	}
+	t.EndTranslation()
 	p, info := t.Process, *t.taken
 	attributes, err := p.Attributes(t.Task)
 	if err != nil {
@@ -131,7 +135,7 @@ func (t *Thread) act() error {
 		action.Handler = abi.SIG_DFL
 	}
 	t.taken = nil
-	if t.stopsForSignal(info) || t.haltsFor(info, forced, action.Handler == abi.SIG_DFL && !(harmless|stoppers).Has(info.Signal)) {
+	if t.stopsForSignal(info) || t.haltsFor(info, forced, action.Handler == abi.SIG_DFL && (forced || attributes.leavesToDefault(info.Signal)) && !(harmless|stoppers).Has(info.Signal)) {
 		return nil
 	}
 	if isOneShot(action) {

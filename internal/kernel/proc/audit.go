@@ -34,5 +34,5 @@ func Audit(nodes []*node.Node) error {
 // Leftovers counts what a kernel still keeps of processes, which is nothing once all have been reaped.
 func (k *Table) Leftovers() int {
 	return len(k.processes) + len(k.threads) + len(k.went) + len(k.tookAlong) + len(k.taken) + len(k.zombies) + len(k.roots) + len(k.groups) + len(k.ledgers) + len(k.sendings) + len(k.directors) +
-		len(k.crowd.byJob) + int(k.commandBytes+k.filterBytes)
+		len(k.numbered) + len(k.crowd.byJob) + int(k.commandBytes+k.filterBytes)
 }

@@ -54,6 +54,8 @@ type Clone struct {
 	vfork   *vforkWait
 	sibling *becomeSibling
 	traced  *tracedClone
+	// numbering is nil unless the child is in a PID namespace.
+	numbering *numbering
 }
 
 // vforkWait holds a parent up until its child has called exec or ended. Both happen at the child's home,
@@ -125,12 +127,15 @@ func (c *Clone) makeChild(t *Thread) (PID, error) {
 		if c.Flags&abi.CLONE_THREAD != 0 {
 			create = c.thread
 		}
-		err := create(t)
+		err := c.number(t)
+		if err == nil {
+			err = create(t)
+		}
 		if err != node.ErrWait && c.Flags&abi.CLONE_THREAD == 0 {
 			t.Process.endFork()
 		}
 		if err != nil && err != node.ErrWait {
-			delete(k.taken, c.tid)
+			k.free(c.tid)
 		}
 		if err != nil {
 			return 0, err
@@ -165,7 +170,7 @@ func (p *Process) endFork() {
 	}
 }
 
-// Step returns the child's id.
+// Step returns the child's id, as its parent knows that.
 func (c *Clone) Step(t *Thread) (PID, error) {
 	if _, err := c.Make(t); err != nil {
 		return 0, err
@@ -202,7 +207,7 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 		t.Process.haltForEvent(debug.Halted{TID: t.TID, Event: debug.VforkDone})
 		t.Credit = max(t.Credit, afterVfork)
 	}
-	return c.tid, nil
+	return c.shown(), nil
 }
 
 func (c *Clone) thread(t *Thread) error {
@@ -326,10 +331,10 @@ func (k *Table) newProcess(pid PID, job node.Name, attributes *Attributes) *Proc
 // start makes the child's thread. It takes half of its parent's slice, so forking gains no time.
 func (c *Clone) start(parent *Thread, p *Process) *Thread {
 	child := p.addThread(parent.inherit(c.tid))
-	if child.UndoList = c.chooseUndoList(parent); c.Passage != nil {
-		child.Credentials = c.Passage.credentials
+	if child.UndoList, child.Credentials = c.chooseUndoList(parent), c.credentials(parent); c.numbering != nil {
+		child.settleIn(c.numbering.own, parent.numbers)
 	}
-	r, tid := &child.Registers, le.AppendUint32(nil, uint32(c.tid))
+	r := &child.Registers
 	if c.Flags&abi.CLONE_VM == 0 {
 		child.Rseq = parent.Rseq
 	}
@@ -343,10 +348,10 @@ func (c *Clone) start(parent *Thread, p *Process) *Thread {
 		child.ClearTID = c.ChildTIDAddr
 	}
 	if c.Flags&abi.CLONE_CHILD_SETTID != 0 {
-		child.Mem.Write(c.ChildTIDAddr, tid)
+		child.Mem.Write(c.ChildTIDAddr, le.AppendUint32(nil, uint32(child.Own().TID)))
 	}
 	if c.Flags&abi.CLONE_PARENT_SETTID != 0 {
-		parent.Mem.Write(c.ParentTIDAddr, tid)
+		parent.Mem.Write(c.ParentTIDAddr, le.AppendUint32(nil, uint32(c.shown())))
 	}
 	if child.Role != nil {
 		child.Role.Affinity = slices.Clone(parent.Role.Affinity)

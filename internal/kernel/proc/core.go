@@ -39,7 +39,11 @@ type coreDump struct {
 	ask      node.Ask
 	outcome  *abi.Errno
 	report   fs.Report
+	kin      *kin
 }
+
+// kin are numbered as the thread knows them.
+type kin struct{ Parent, Group, Session PID }
 
 func (a *Attributes) leavesCore() bool {
 	return !a.Undumpable && a.Limits[abi.RLIMIT_CORE].Cur >= vm.PageSize
@@ -47,6 +51,13 @@ func (a *Attributes) leavesCore() bool {
 
 // step returns ErrWait or nil.
 func (c *coreDump) step(t *Thread) error {
+	if c.kin == nil {
+		parent, group, session := c.attributes.Parent, c.attributes.Group, c.attributes.Session
+		if err := t.ShowPIDs(&parent, &group, &session); err != nil {
+			return err
+		}
+		c.kin = &kin{parent, group, session}
+	}
 	if c.outcome == nil {
 		err := c.write(t)
 		if err == node.ErrWait {
@@ -140,7 +151,7 @@ func (c *coreDump) fileName(t *Thread) string {
 	values, number := sysctl.Of(n, c.attributes.FS.Job.Name()), func(i int64) string { return strconv.FormatInt(i, 10) }
 	flat := strings.NewReplacer("/", "!").Replace
 	return strings.NewReplacer(
-		"%%", "%", "%p", number(int64(t.Process.PID)), "%P", number(int64(t.Process.PID)), "%i", number(int64(t.TID)),
+		"%%", "%", "%p", number(int64(t.Own().PID)), "%P", number(int64(t.Process.PID)), "%i", number(int64(t.Own().TID)),
 		"%u", number(int64(who.UID)), "%g", number(int64(who.GID)), "%s", number(int64(c.info.Signal)), "%t", number(n.Date()/node.Second),
 		"%h", flat(values.Texts[sysctl.Hostname]), "%e", flat(c.attributes.Name), "%E", flat(c.attributes.Exe),
 	).Replace(values.Texts[sysctl.CorePattern])
@@ -253,23 +264,25 @@ func (c *coreDump) notes(t *Thread) (b []byte) {
 	const auxvNote, signalNote = 6, 0x53494749
 	a, r := c.attributes, &t.Registers
 	status := struct {
-		Signal, Code, Errno         int32
-		Current                     int32
-		Pending, Blocked            abi.SigSet
-		TID, Parent, Group, Session int32
-		Times                       [4]abi.Timeval
-		X                           [32]uint64 // with the pc in place of x0
-		HasFloats                   int64
-	}{Signal: int32(c.info.Signal), Current: int32(c.info.Signal), Blocked: t.Mask, TID: t.TID, Parent: a.Parent, Group: a.Group, Session: a.Session, HasFloats: 1}
+		Signal, Code, Errno int32
+		Current             int32
+		Pending, Blocked    abi.SigSet
+		TID                 int32
+		Kin                 kin
+		Times               [4]abi.Timeval
+		X                   [32]uint64 // with the pc in place of x0
+		HasFloats           int64
+	}{Signal: int32(c.info.Signal), Current: int32(c.info.Signal), Blocked: t.Mask, TID: t.Own().TID, Kin: *c.kin, HasFloats: 1}
 	copy(status.X[:], r.X[:])
 	status.X[0] = r.PC
 	process := struct {
-		_                           [16]byte
-		UID, GID                    uint32
-		PID, Parent, Group, Session int32
-		Name                        [16]byte
-		Arguments                   [80]byte
-	}{UID: t.Credentials.Real().UID, GID: t.Credentials.Real().GID, PID: t.Process.PID, Parent: a.Parent, Group: a.Group, Session: a.Session}
+		_         [16]byte
+		UID, GID  uint32
+		PID       int32
+		Kin       kin
+		Name      [16]byte
+		Arguments [80]byte
+	}{UID: t.Credentials.Real().UID, GID: t.Credentials.Real().GID, PID: t.Own().PID, Kin: *c.kin}
 	copy(process.Name[:], a.Name)
 	copy(process.Arguments[:len(process.Arguments)-1], strings.Join(a.Command.Argv, " "))
 	add := func(kind elf.NType, content any) {

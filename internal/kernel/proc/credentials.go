@@ -51,8 +51,8 @@ func (a *Attributes) MayBeInspectedBy(by *cred.Credentials) bool {
 
 // A Sender is the guest who sends a signal. nil stands for the kernel, and for whoever may signal anybody.
 type Sender struct {
-	PID, Session PID
-	Credentials  *cred.Credentials
+	PID, Session, Reaper PID
+	Credentials          *cred.Credentials
 	// Queued is how many signals wait for the target's user, once that has been counted (users.go).
 	Queued *uint64
 }

@@ -204,7 +204,7 @@ func (e *Exec) commit(t *Thread) {
 		delete(k.threads, t.TID)
 		k.forgetAll(traveller{t.TID, true}, t.life, t.visited, true)
 		t.TID, t.visited, p.tids[0], k.threads[p.PID] = p.PID, nil, p.PID, t
-		t.life = k.node.NewName()
+		t.life, t.numbers.TID = k.node.NewName(), t.numbers.PID
 		if p.stopping != nil {
 			p.stopping.awaited = []PID{p.PID}
 		}

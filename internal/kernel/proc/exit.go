@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -153,6 +154,7 @@ type threadEnded struct {
 	signals  node.Round
 	groups   node.Round
 	lastNews node.Ask
+	reaping  *lastReaping // if it is an init
 }
 
 func (r *threadEnded) Serve(t *node.Task) (any, error) {
@@ -230,6 +232,11 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 			return err
 		}
 	}
+	if p.attributes.IsReaper {
+		if r.reaping = cmp.Or(r.reaping, new(lastReaping)); r.reaping.killAll(t, p) != nil {
+			return node.ErrWait
+		}
+	}
 	if p.anchors > 0 {
 		return p.changed.Wait(t)
 	}
@@ -252,6 +259,9 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		if p.children[pid].ended {
 			k.node.Post(k.maker(pid), &reap{PID: pid, By: p.PID})
 		}
+	}
+	if r.reaping != nil && r.reaping.awaitAll(t, p) != nil {
+		return node.ErrWait
 	}
 	p.line.Abandon()
 	delete(k.processes, p.PID)

@@ -68,6 +68,7 @@ func (k *Table) unlockGroup(t *node.Task, id PID) {
 	g := k.groups[id]
 	if g.line.Unlock(t); len(g.roots) == 0 && !g.line.Busy() {
 		delete(k.groups, id)
+		k.unbind(id)
 	}
 }
 
@@ -205,8 +206,9 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 	p.lastWalk, w.permitted = w.Name, refusal == nil
 	if w.permitted && p.attributes.Group == w.Group {
 		w.stopped = p.groupState.Stopped
-		p.signal(w.Info)
-		p.awaitEffect(t, &w.round, w.Info.Signal)
+		info := w.By.spares(w.Info, p.attributes)
+		p.signal(info)
+		p.awaitEffect(t, &w.round, info.Signal)
 		if p.forks > 0 && w.Info.Signal != 0 && len(p.missed) < mostMissed {
 			p.missed = append(p.missed, w.Info)
 		}

@@ -71,7 +71,7 @@ func (r kill) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, p.signal(r.Info)
+	return nil, p.signal(r.By.spares(r.Info, p.attributes))
 }
 
 // killVia sends a signal to a process by way of one of its threads, which has it unless it blocks it.
@@ -180,7 +180,7 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 	return exchangeSightings(t, r.TID, r.Info.PID), thread.signalFrom(t, &r.home, r.Info)
 }
 
-// KillAll sends a signal to every process on the chip but one.
+// KillAll sends a signal to every process on the chip, or in the sender's PID namespace, but one.
 // It returns ESRCH if there was none. As in Linux, a refusal is no error.
 func KillAll(t *node.Task, ask *node.Ask, but PID, info abi.SigInfo, by *Sender) error {
 	return ask.Do(t, t.Node.ID, &killAll{But: but, Info: info, By: by})
@@ -223,7 +223,7 @@ type killMade killAll
 func (r *killMade) Serve(t *node.Task) (any, error) {
 	if r.round.Len() == 0 {
 		for _, pid := range slices.Sorted(maps.Keys(Of(t.Node).taken)) {
-			if pid != r.But {
+			if pid != r.But && Of(t.Node).isOneOfAll(pid, r.By) {
 				r.round.Ask(t, t.Node.ID, &killByID{kill: kill{pid, r.Info, r.By}, OnlyProcess: true})
 			}
 		}

@@ -55,7 +55,10 @@ func (s *Passage) Unshare(t *Thread, flags uint64) error {
 		if err != nil {
 			return err
 		}
-		namespace.Look(t.Task.Node, held.ID).OwnerHold = s.holdUsers(t.Process)
+		made := namespace.Look(t.Task.Node, held.ID)
+		if made.OwnerHold = s.holdUsers(t.Process); held.PIDs != nil && held.PIDs.Parent != nil {
+			made.ParentHold = copyHold(&t.Process.directories.namespaces[cred.PIDKind])
+		}
 		s.add(s.next, held)
 	}
 	return s.resettle(t.Task)
@@ -78,7 +81,9 @@ func (s *Passage) create(t *node.Task, kind cred.NamespaceKind) (namespace.Held,
 		return s.resettling.Unshare(t, s.view, s.credentials)
 	case cred.UTSKind:
 		return namespace.NewUTS(t, job, s.credentials)
-	case cred.IPCKind, cred.NetworkKind:
+	case cred.PIDKind:
+		return namespace.NewPIDs(t.Node, job, s.credentials)
+	case cred.IPCKind, cred.NetworkKind, cred.CgroupKind:
 		return namespace.NewEmpty(t.Node, kind, job, s.credentials)
 	default:
 		if confined, err := s.chroot.Step(t, s.view, s.credentials); err != nil {
@@ -129,6 +134,8 @@ func mayJoin(by *cred.Credentials, kind cred.NamespaceKind, to cred.Namespace) e
 	case !by.CapableIn(to.Owner, abi.CAP_SYS_ADMIN), kind != cred.UserKind && !by.CapableWithin(abi.CAP_SYS_ADMIN),
 		kind == cred.MountKind && !by.CapableWithin(abi.CAP_SYS_CHROOT):
 		return abi.EPERM
+	case kind == cred.PIDKind && !to.PIDs.IsWithin(by.PIDs()):
+		return abi.EINVAL
 	}
 	return nil
 }

@@ -71,7 +71,7 @@ func (w *robustWalk) release(t *Thread, addr uint64) error {
 		// A lock with no owner is woken too, whatever its flags: the thread may have died between releasing it and waking,
 		// or between being woken and taking it.
 		switch value := le.Uint32(word); {
-		case PID(value&abi.FUTEX_TID_MASK) == t.TID:
+		case PID(value&abi.FUTEX_TID_MASK) == t.Own().TID:
 			le.PutUint32(word, value&abi.FUTEX_WAITERS|abi.FUTEX_OWNER_DIED)
 		case value&abi.FUTEX_TID_MASK != 0:
 			return nil

@@ -68,9 +68,20 @@ func (q *signalQueue) discard(set abi.SigSet) {
 	q.infos = slices.DeleteFunc(q.infos, func(info abi.SigInfo) bool { return set.Has(info.Signal) })
 }
 
+// ignores reports whether a signal does nothing when it is taken.
 func (a *Attributes) ignores(signal abi.Signal) bool {
+	return a.discards(signal) || a.Action(signal).Handler == abi.SIG_DFL && !a.leavesToDefault(signal)
+}
+
+// discards is the same, whoever the process is.
+func (a *Attributes) discards(signal abi.Signal) bool {
 	handler := a.Action(signal).Handler
 	return handler == abi.SIG_IGN || handler == abi.SIG_DFL && harmless.Has(signal)
+}
+
+// leavesToDefault reports whether a signal that is sent has its default action. For an init only two ever do.
+func (a *Attributes) leavesToDefault(signal abi.Signal) bool {
+	return a.Action(signal).Handler == abi.SIG_DFL && (!a.IsReaper || unblockable.Has(signal))
 }
 
 // signal sends a signal to a process, at its home.
@@ -285,7 +296,7 @@ func (t *Thread) heedFatalSignals() {
 // would dump core waits to be taken, and so does any that a debugger must see.
 func (p *Process) endsAtOnce(signal abi.Signal) bool {
 	return p.attributes != nil && p.groupState.Debugger == 0 && p.groupState.Traced <= 0 && !notFatalAtOnce.Has(signal) &&
-		p.attributes.Action(signal).Handler == abi.SIG_DFL
+		p.attributes.leavesToDefault(signal)
 }
 
 // GiveWay is for a long call that no handler interrupts. It returns ERESTARTNOINTR if the thread is to stop or end, and
@@ -309,7 +320,7 @@ func (t *Thread) GiveWay() error {
 // unhandled returns those of some signals that have their default action.
 func (a *Attributes) unhandled(set abi.SigSet) abi.SigSet {
 	for rest := set; rest != 0; rest &= rest - 1 {
-		if a.Action(abi.Signal(bits.TrailingZeros64(uint64(rest))+1)).Handler != abi.SIG_DFL {
+		if !a.leavesToDefault(abi.Signal(bits.TrailingZeros64(uint64(rest)) + 1)) {
 			set &^= rest & -rest
 		}
 	}

@@ -78,12 +78,13 @@ type Table struct {
 
 	// The rest is about the pids that this kernel made.
 
-	serial  int
-	taken   map[PID]bool
-	zombies map[PID]*Description
-	roots   map[PID]*Root
-	groups  map[PID]*group
-	watched map[PID]*pidFD
+	serial   int
+	taken    map[PID]bool
+	numbered map[PID]*numbered
+	zombies  map[PID]*Description
+	roots    map[PID]*Root
+	groups   map[PID]*group
+	watched  map[PID]*pidFD
 	// Vacated are the kernels on which children of processes here have ended long computations, the latest last: see vacated.go.
 	Vacated []node.ID
 }
@@ -107,7 +108,7 @@ var part = node.NewPart(func(n *node.Node) *Table {
 		node: n, processes: map[PID]*Process{}, threads: map[PID]*Thread{}, went: map[traveller]pointer{},
 		tookAlong: map[PID]baggage{}, seen: map[PID]node.ID{}, crowd: crowd{byJob: map[node.Name]int{}},
 		taken: map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
-		watched:  map[PID]*pidFD{},
+		watched: map[PID]*pidFD{}, numbered: map[PID]*numbered{},
 		accounts: map[node.Name]*Account{}, ledgers: map[node.Name]*ledger{}, userTurns: map[uint32]*node.Queue{},
 	}
 })
@@ -220,7 +221,7 @@ func (f forget) Deliver(n *node.Node, _ node.ID) {
 		Of(n).forgetTrail(f.Who)
 	}
 	if f.Free {
-		delete(Of(n).taken, f.Who.ID)
+		Of(n).free(f.Who.ID)
 	}
 }
 

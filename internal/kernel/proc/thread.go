@@ -57,7 +57,8 @@ type Context struct {
 	// UndoAt are the homes of the semaphores on which it has used SEM_UNDO.
 	UndoAt node.Set
 
-	accompanied bool // it has made a thread, or is not a first one
+	numbers     Numbers // zero in the first PID namespace
+	accompanied bool    // it has made a thread, or is not a first one
 	signals     signalQueue
 	stopsAfter  uint32     // how many SIGCONTs came before the stop signals in that queue
 	claimed     abi.SigSet // what others have left to it as the first thread, since it last passed signals on
@@ -115,6 +116,7 @@ type Thread struct {
 	exec        *Exec        // while that waits
 	exit        *threadExit
 	traceStop   *traceStop
+	translating *translating
 	leavingCall bool // its tracer may want to see the end of its call
 	crashReport *crashReport
 	core        *coreDump
@@ -273,7 +275,7 @@ func (t *Thread) poke() {
 func (t *Thread) isFated() bool {
 	a, due := t.Process.attributes, (t.signals.set|t.Process.groupState.Pending)&^(t.Mask|harmless|stoppers)
 	for ; due != 0 && a != nil && t.Trace == nil; due &= due - 1 {
-		if a.Action(abi.Signal(bits.TrailingZeros64(uint64(due))+1)).Handler == abi.SIG_DFL {
+		if a.leavesToDefault(abi.Signal(bits.TrailingZeros64(uint64(due)) + 1)) {
 			return true
 		}
 	}

@@ -11,9 +11,10 @@ import (
 	"rookery/internal/riscv/vector"
 )
 
-func init() { codec.Register((*Ptrace)(nil), TraceRequest{}, peekSignals{}) }
+func init() { codec.Register((*Ptrace)(nil), TraceRequest{}, peekSignals{}, Peeked{}, EventPID(0)) }
 
-// A TraceRequest is what a tracer asks of a thread that it has attached. Its answer is bytes, laid out as the guest wants them.
+// A TraceRequest is what a tracer asks of a thread that it has attached. Its answer is bytes, laid out as the guest wants them,
+// or if it has pids a Peeked or an EventPID.
 type TraceRequest struct {
 	Tracer, TID         PID
 	By                  *cred.Credentials
@@ -22,6 +23,15 @@ type TraceRequest struct {
 	Input []byte
 	Peek  abi.PeekSigInfo
 }
+
+// Peeked are signals that wait for a thread In a PID namespace.
+type Peeked struct {
+	In    *cred.PIDNamespace
+	Infos []abi.SigInfo
+}
+
+// An EventPID is the message of an event that names a thread.
+type EventPID PID
 
 // Ptrace serves a TraceRequest, from the tracer's home.
 type Ptrace struct {
@@ -38,7 +48,7 @@ func (r *Ptrace) Serve(t *node.Task) (_ any, err error) {
 			return nil, err
 		}
 	}
-	return node.Do[[]byte](t, &r.ask, at, next)
+	return node.Do[any](t, &r.ask, at, next)
 }
 
 const traceWord = 8
@@ -98,13 +108,13 @@ func (r TraceRequest) Serve(task *node.Task) (any, error) {
 	return nil, nil
 }
 
-func (r *TraceRequest) serveStopped(t *Thread, s *traceStop) ([]byte, error) {
+func (r *TraceRequest) serveStopped(t *Thread, s *traceStop) (any, error) {
 	switch r.Request {
 	case abi.PTRACE_CONT, abi.PTRACE_SYSCALL, abi.PTRACE_DETACH:
 		if t.Trace.calls = r.Request == abi.PTRACE_SYSCALL; r.Request == abi.PTRACE_DETACH {
 			t.detach()
 		}
-		t.endStop(abi.Signal(r.Data), abi.SigInfo{PID: r.Tracer, UID: int32(r.By.Real().UID)})
+		t.endStop(abi.Signal(r.Data), abi.SigInfo{HasPID: true, PID: r.Tracer, UID: int32(r.By.Real().UID)})
 	case abi.PTRACE_LISTEN:
 		s.listening = true
 		t.Task.Wake()
@@ -114,6 +124,9 @@ func (r *TraceRequest) serveStopped(t *Thread, s *traceStop) ([]byte, error) {
 		}
 		t.Trace.options = abi.TraceOptions(r.Data)
 	case abi.PTRACE_GETEVENTMSG:
+		if event := abi.TraceEvent(s.status >> 16); event >= abi.PTRACE_EVENT_FORK && event <= abi.PTRACE_EVENT_VFORK_DONE {
+			return EventPID(s.message), nil
+		}
 		return words(s.message), nil
 	case abi.PTRACE_GETSIGINFO, abi.PTRACE_SETSIGINFO:
 		if s.info == (abi.SigInfo{}) || len(r.Input) > 0 && le.Uint32(r.Input) > uint32(abi.MaxSignal) {
@@ -123,7 +136,7 @@ func (r *TraceRequest) serveStopped(t *Thread, s *traceStop) ([]byte, error) {
 		}
 		return s.info.Bytes(), nil
 	case abi.PTRACE_PEEKSIGINFO:
-		return t.signals.peek(r.Peek), nil
+		return t.signals.peek(r.Peek, t.Credentials), nil
 	case abi.PTRACE_GETSIGMASK:
 		if t.savedMask != nil {
 			return words(uint64(*t.savedMask)), nil
@@ -152,15 +165,12 @@ func (r peekSignals) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.signals.peek(r.Peek), nil
+	return p.signals.peek(r.Peek, p.attributes.Credentials), nil
 }
 
-func (q *signalQueue) peek(r abi.PeekSigInfo) (b []byte) {
+func (q *signalQueue) peek(r abi.PeekSigInfo, of *cred.Credentials) Peeked {
 	rest := q.infos[min(r.Offset, uint64(len(q.infos))):]
-	for _, info := range rest[:min(int(r.Count), len(rest))] {
-		b = append(b, info.Bytes()...)
-	}
-	return b
+	return Peeked{of.PIDs(), slices.Clone(rest[:min(int(r.Count), len(rest))])}
 }
 
 func words(values ...uint64) []byte {

@@ -95,7 +95,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 		r.Signal = abi.SIGCHLD
 	}
 	if r.Signal != abi.SIGCHLD || p.attributes.getsSIGCHLD(ended) {
-		p.signalOfChild(abi.SigInfo{Signal: r.Signal, Code: code, PID: r.Child, UID: int32(r.UID), Value: value})
+		p.signalOfChild(abi.SigInfo{Signal: r.Signal, Code: code, HasPID: true, PID: r.Child, UID: int32(r.UID), Value: value})
 	}
 	return nil, nil
 }
@@ -137,7 +137,7 @@ func (r *reap) Serve(t *node.Task) (any, error) {
 	}
 	delete(k.zombies, r.PID)
 	k.crowd.add(z.Job, -1)
-	delete(k.taken, r.PID)
+	k.free(r.PID)
 	k.tellWatchers(r.PID, true)
 	if !z.rooted {
 		return nil, nil
@@ -205,7 +205,7 @@ func (w Waited) Info() abi.SigInfo {
 	if w.Traced && code == abi.CLD_STOPPED {
 		code = abi.CLD_TRAPPED
 	}
-	return abi.SigInfo{Signal: abi.SIGCHLD, Code: code, PID: w.PID, UID: int32(w.UID), Value: value}
+	return abi.SigInfo{Signal: abi.SIGCHLD, Code: code, HasPID: true, PID: w.PID, UID: int32(w.UID), Value: value}
 }
 
 // Serve may be interrupted.

@@ -102,8 +102,8 @@ func children(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (_ 
 		pids, err = node.Do[proc.Children](t, &q.Asks[1], t.Node.ID, proc.ListChildren{PID: d.PID})
 	}
 	var b strings.Builder
-	for _, pid := range pids {
-		fmt.Fprint(&b, pid, " ")
+	if err == nil {
+		err = eachShown(t, q, pids, func(_, number proc.PID) { fmt.Fprint(&b, number, " ") })
 	}
 	return b.String(), unlessGone(err)
 }

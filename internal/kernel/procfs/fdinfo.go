@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
@@ -49,7 +50,21 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 	}
 	answer, _ = q.Round.Answer(3)
 	if named, ok := answer.(proc.Named); ok {
-		text += fmt.Sprintf("Pid:\t%d\nNSpid:\t%[1]d\n", cmp.Or(named.PID, -1))
+		numbers, err := numbersOfPidfd(t, q, named.PID)
+		if err != nil {
+			return "", err
+		}
+		text += fmt.Sprintf("Pid:\t%s\nNSpid:%s\n", outermost(numbers), numbers)
 	}
 	return text + watches, nil
+}
+
+// numbersOfPidfd is numbersIn for a process that may have been reaped.
+func numbersOfPidfd(t *node.Task, q *fs.Query, pid proc.PID) (string, error) {
+	d, err := proc.Describe(t, &q.Asks[2], cmp.Or(pid, fs.Unborn))
+	if err != nil {
+		return "\t-1", unlessGone(err)
+	}
+	numbers, err := numbersIn(t, q, d.Attributes.Credentials, pid)
+	return strings.Join(numbers, ""), err
 }

@@ -23,11 +23,18 @@ func (f processFile) namespaceLinks() (links []fs.Listed) {
 		f.index = int32(kind) + 1
 		links = append(links, fs.Listed{Name: kind.String(), Entry: f.entry()})
 	}
-	return links
+	f.index = forChildren
+	return append(links, fs.Listed{Name: "pid_for_children", Entry: f.entry()})
 }
 
+const forChildren = int32(cred.NamespaceKinds) + 1
+
 func (f processFile) namespaceLink(a *proc.Attributes) fs.Link {
-	return fs.NamespaceLink(namespace.Of(a.FS.Job.Name(), a.Credentials, cred.NamespaceKind(f.index-1)))
+	of, kind := a.Credentials, cred.NamespaceKind(f.index-1)
+	if f.index == forChildren {
+		of, kind = of.OfChild(), cred.PIDKind
+	}
+	return fs.NamespaceLink(namespace.Of(a.FS.Job.Name(), of, kind))
 }
 
 // ofUsers is a text about the process's user namespace, as that is now.

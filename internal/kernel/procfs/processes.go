@@ -2,6 +2,7 @@ package procfs
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -125,11 +126,11 @@ func (f processFile) serial() uint64 {
 	if f.kind >= firstOfProcess {
 		f.kind, f.index = firstOfProcess, int32(f.kind)
 	}
-	return uint64(f.pid)<<34 | uint64(f.kind)<<30 | uint64(f.index)
+	return uint64(f.pid)<<fs.ProcessShift | uint64(f.kind)<<30 | uint64(f.index)
 }
 
 func parse(serial uint64) processFile {
-	f := processFile{proc.PID(serial >> 34), kind(serial >> 30 & 15), int32(serial & (1<<30 - 1))}
+	f := processFile{proc.PID(serial >> fs.ProcessShift), kind(serial >> 30 & 15), int32(serial & (1<<30 - 1))}
 	if f.kind == firstOfProcess {
 		f.kind, f.index = kind(f.index), 0
 	}
@@ -169,25 +170,31 @@ func (f processFile) child(k kind) processFile {
 	return f
 }
 
-func (f processFile) name() string {
-	switch {
-	case f.kind != top:
-		return kinds[f.kind].name
-	case f.index != 0:
-		return strconv.Itoa(int(f.index))
-	}
-	return strconv.Itoa(int(f.pid))
-}
-
-func (f processFile) parent() fs.Entry {
+// parent may return ErrWait.
+func (f processFile) parent(t *node.Task, q *fs.Query) (fs.Entry, error) {
 	up := fs.Entry{Type: abi.S_IFDIR}
 	if f.kind != top {
 		up = processFile{pid: f.pid}.entry()
+		up.Target = kinds[f.kind].name
+		return up, nil
 	} else if f.index != 0 {
 		up = f.child(threads).entry()
 	}
-	up.Target = f.name()
-	return up
+	number := cmp.Or(f.index, f.pid)
+	err := show(t, q, &number)
+	up.Target = strconv.Itoa(int(number))
+	return up, err
+}
+
+// lookupSelf finds nothing for a caller that is outside the mount's PID namespace.
+func lookupSelf(t *node.Task, q *fs.Query, ofThread bool) (fs.Entry, error) {
+	pid, tid := q.PID, q.TID
+	if err := show(t, q, &pid, &tid); err != nil || pid == 0 {
+		return fs.Entry{}, err
+	} else if ofThread {
+		return link(threadSelfLink, fmt.Sprintf("%d/task/%d", pid, tid)), nil
+	}
+	return link(selfLink, strconv.Itoa(int(pid))), nil
 }
 
 func link(serial uint64, target string) fs.Entry {
@@ -197,19 +204,23 @@ func link(serial uint64, target string) fs.Entry {
 func (p processes) Lookup(t *node.Task, q *fs.Query, dir uint64, name string) (fs.Entry, error) {
 	f := parse(dir)
 	number, numeric := parseNumber(name)
-	switch self := strconv.Itoa(int(q.PID)); {
-	case dir == 0 && name == "self":
-		return link(selfLink, self), nil
-	case dir == 0 && name == "thread-self":
-		return link(threadSelfLink, self+"/task/"+strconv.Itoa(int(q.TID))), nil
+	pid := proc.PID(number)
+	if numeric && (dir == 0 || f.pid != 0 && f.kind == threads) {
+		if err := q.Translator.Take(t, q.PIDs, &pid); err != nil {
+			return fs.Entry{}, err
+		}
+	}
+	switch {
+	case dir == 0 && (name == "self" || name == "thread-self"):
+		return lookupSelf(t, q, name != "self")
 	case dir == 0 && name == "mounts":
 		return link(mountsLink, "self/mounts"), nil
 	case dir == 0 && numeric && number > 0:
-		return lookupProcess(t, q, proc.PID(number))
+		return lookupProcess(t, q, pid)
 	case f.pid == 0:
 		return p.fixed.Lookup(t, q, dir, name)
 	case name == "..":
-		return f.parent(), nil
+		return f.parent(t, q)
 	case f.kind == top && name == "net": // which shows the reader's network
 		return link(netLink, strings.Repeat("../../", oneIf(f.index != 0))+"../net"), nil
 	case f.kind == top:
@@ -227,10 +238,10 @@ func (p processes) Lookup(t *node.Task, q *fs.Query, dir uint64, name string) (f
 	case !numeric:
 	case f.kind == threads:
 		d, err := describe(t, q, f.pid)
-		if err != nil || !slices.Contains(d.Threads, proc.PID(number)) {
+		if err != nil || !slices.Contains(d.Threads, pid) {
 			return fs.Entry{}, err
 		}
-		return processFile{pid: f.pid, index: int32(number)}.entry(), nil
+		return processFile{pid: f.pid, index: pid}.entry(), nil
 	default:
 		c, err := descriptor(t, q, f.pid, number)
 		if err != nil {
@@ -304,12 +315,13 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 		}
 		names = append(names, fs.Listed{Name: "mounts", Entry: link(mountsLink, "")})
 		names = append(names, fs.Listed{Name: "self", Entry: link(selfLink, "")}, fs.Listed{Name: "thread-self", Entry: link(threadSelfLink, "")})
-		add(strconv.Itoa(int(proc.Init)), processFile{pid: proc.Init})
 		pids, silent, err := proc.ListPIDs(t, &q.Round)
-		for _, pid := range pids {
-			add(strconv.Itoa(int(pid)), processFile{pid: pid})
+		if err == nil {
+			err = eachShown(t, q, append(pids, proc.Init), func(pid, number proc.PID) { add(strconv.Itoa(int(number)), processFile{pid: pid}) })
 		}
-		reportSilent(t, q, "processes", silent)
+		if err == nil {
+			reportSilent(t, q, "processes", silent)
+		}
 		return names, err
 	case f.kind == top:
 		for k := top + 1; int(k) < len(kinds); k++ {
@@ -322,11 +334,14 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 		return f.namespaceLinks(), nil
 	case f.kind == threads:
 		d, err := describe(t, q, f.pid)
-		for _, tid := range d.Threads {
-			if add(strconv.Itoa(int(tid)), processFile{pid: f.pid, index: tid}); tid == f.pid {
+		if err != nil {
+			return nil, err
+		}
+		err = eachShown(t, q, d.Threads, func(tid, number proc.PID) {
+			if add(strconv.Itoa(int(number)), processFile{pid: f.pid, index: tid}); tid == f.pid {
 				names[len(names)-1].Position = 1 // the main thread comes first
 			}
-		}
+		})
 		return names, err
 	default:
 		entries, err := descriptorsOf(t, q, f.pid)

@@ -65,6 +65,14 @@ func stat(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (string
 	if err == nil && a.Terminal != (node.Name{}) {
 		tty, err = node.Do[terminal.Description](t, &q.Asks[2], a.Terminal.Home, terminal.Describe{Terminal: a.Terminal})
 	}
+	tid, parent, group, session := thread.TID, a.Parent, a.Group, a.Session
+	ids := []*proc.PID{&tid, &parent, &group, &session}
+	if tty.Foreground > 0 {
+		ids = append(ids, &tty.Foreground)
+	}
+	if err == nil {
+		err = show(t, q, ids...)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -75,7 +83,7 @@ func stat(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (string
 		used, started = d.Time, d.Started
 	}
 	fields := [53]any{
-		1: thread.TID, 2: "(" + thread.Name + ")", 3: string(thread.State), 4: a.Parent, 5: a.Group, 6: a.Session,
+		1: tid, 2: "(" + thread.Name + ")", 3: string(thread.State), 4: parent, 5: group, 6: session,
 		7: tty.Device, 8: tty.Foreground, 9: forkedWithoutExec * oneIf(d.OnlyForked), 10: used.Faults, 11: d.ChildTime.Faults,
 		14: clockTicks(used.User), 15: clockTicks(used.System), 16: clockTicks(d.ChildTime.User), 17: clockTicks(d.ChildTime.System),
 		18: 20 + thread.Settings.Nice, 19: thread.Settings.Nice, 20: max(1, len(d.Threads)), 22: clockTicks(max(0, started-t.Node.Config.Booted)),
@@ -117,17 +125,22 @@ func status(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (stri
 	if err != nil {
 		return "", err
 	}
-	var b strings.Builder
 	a := &d.Attributes
+	numbers, err := numbersIn(t, q, a.Credentials, d.PID, thread.TID, a.Group, a.Session, a.Parent, thread.Tracer)
+	if err != nil {
+		return "", err
+	}
+	var b strings.Builder
 	fmt.Fprintf(&b, "Name:\t%s\nUmask:\t%04o\nState:\t%c (%s)\n", nameEscapes.Replace(thread.Name), a.FS.Umask, thread.State, stateNames[thread.State])
-	fmt.Fprintf(&b, "Tgid:\t%d\nNgid:\t0\nPid:\t%d\nPPid:\t%d\nTracerPid:\t%d\n", d.PID, thread.TID, a.Parent, thread.Tracer)
+	fmt.Fprintf(&b, "Tgid:\t%s\nNgid:\t0\nPid:\t%s\n", outermost(numbers[0]), outermost(numbers[1]))
+	fmt.Fprintf(&b, "PPid:\t%s\nTracerPid:\t%s\n", outermost(numbers[4]), outermost(numbers[5]))
 	c, users := thread.Settings.Credentials.Get(), q.Credentials.Users()
 	c.User, c.Group, c.Groups = users.ShowIDs(cred.UserIDs, c.User), users.ShowIDs(cred.GroupIDs, c.Group), users.ShowGroups(c.Groups)
 	fmt.Fprintf(&b, "Uid:\t%d\t%d\t%d\t%d\n", c.User.Real, c.User.Effective, c.User.Saved, c.User.FS)
 	fmt.Fprintf(&b, "Gid:\t%d\t%d\t%d\t%d\n", c.Group.Real, c.Group.Effective, c.Group.Saved, c.Group.FS)
 	fmt.Fprintf(&b, "FDSize:\t%d\n", oneIf(hasProgram(d))<<bits.Len(uint(max(d.Descriptors, leastTable)-1)))
 	fmt.Fprintf(&b, "Groups:\t%s \n", strings.Trim(fmt.Sprint(c.Groups), "[]"))
-	fmt.Fprintf(&b, "NStgid:\t%d\nNSpid:\t%d\nNSpgid:\t%d\nNSsid:\t%d\nKthread:\t0\n", d.PID, thread.TID, a.Group, a.Session)
+	fmt.Fprintf(&b, "NStgid:%s\nNSpid:%s\nNSpgid:%s\nNSsid:%s\nKthread:\t0\n", numbers[0], numbers[1], numbers[2], numbers[3])
 	if hasProgram(d) {
 		code := min(codeSize(d), m.All.Code)
 		b.WriteString(kilobytes("%s\t%8d kB\n", []figure{

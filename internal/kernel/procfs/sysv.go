@@ -26,7 +26,14 @@ var sysvFiles = []fixedFile{
 func ipcTable(kind sysv.Kind, row func(sysv.Status) string, heading string) reader {
 	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
 		objects, err := sysv.List(t, &q.Round, kind, q.Credentials)
-		lines := []string{heading}
+		if err != nil {
+			return "", err
+		}
+		var pids []*int32
+		for i := range objects {
+			pids = append(pids, objects[i].PIDs()...)
+		}
+		lines, err := []string{heading}, show(t, q, pids...)
 		for _, o := range objects {
 			o.ShowIn(q.Credentials.Users())
 			lines = append(lines, row(o))

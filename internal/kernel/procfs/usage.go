@@ -21,7 +21,7 @@ import (
 func init() { codec.Register((*proc.Poll)(nil)) }
 
 var usageFiles = []fixedFile{
-	{"loadavg", fromUsage(loadavg)},
+	{"loadavg", loadavg},
 	{"locks", locks},
 	{"meminfo", fromUsage(meminfo)},
 	{"stat", fromUsage(activity)},
@@ -52,13 +52,20 @@ func fromUsage(f func(n *node.Node, total *proc.Statistics) string) reader {
 	}
 }
 
-func loadavg(_ *node.Node, total *proc.Statistics) string {
+func loadavg(t *node.Task, q *fs.Query, _ int) (string, error) {
+	if err := q.Translator.Wait(); err != nil {
+		return "", err
+	}
+	total, err := stateOf[proc.Poll](q).Step(t)
+	if err == nil {
+		err = show(t, q, &total.Latest.PID)
+	}
 	var b strings.Builder
 	for _, load := range total.Loads {
 		hundredths := (load*100 + proc.LoadOne/2) / proc.LoadOne
 		fmt.Fprintf(&b, "%d.%02d ", hundredths/100, hundredths%100)
 	}
-	return fmt.Sprintf("%s%d/%d %d\n", &b, total.Running, total.Tasks, total.Latest.PID)
+	return fmt.Sprintf("%s%d/%d %d\n", &b, total.Running, total.Tasks, total.Latest.PID), err
 }
 
 // A figure is a line of a file that names its numbers.
@@ -160,14 +167,27 @@ func reportSilent(t *node.Task, q *fs.Query, what string, silent node.Set) {
 
 func locks(t *node.Task, q *fs.Query, _ int) (string, error) {
 	replies, err := node.Canvass(t, &q.Round, fs.ListLocks{}, node.LongPatience)
-	reportSilent(t, q, "locks", replies.Silent)
+	if err != nil {
+		return "", err
+	}
 	var held []fs.HeldLock
 	for _, answer := range replies.Answers {
 		some, _ := answer.([]fs.HeldLock)
 		held = append(held, some...)
 	}
+	owners := make([]proc.PID, len(held))
+	for i, l := range held {
+		owners[i] = l.PID
+	}
+	if owners, err = q.Translator.ShowList(t, q.PIDs, owners); err != nil {
+		return "", err
+	}
+	reportSilent(t, q, "locks", replies.Silent)
 	var b strings.Builder
 	for i, l := range held {
+		if l.PID != 0 && owners[i] == 0 { // it is outside the PID namespace
+			continue
+		}
 		class, last := "POSIX  ADVISORY", fmt.Sprint(l.Last)
 		switch {
 		case l.Breaking:
@@ -183,7 +203,7 @@ func locks(t *node.Task, q *fs.Query, _ int) (string, error) {
 		if l.Last == math.MaxInt64 {
 			last = "EOF"
 		}
-		fmt.Fprintf(&b, "%d: %s  %s %d %s:%d %d %s\n", i+1, class, access, cmp.Or(l.PID, -1), deviceText(l.Device), l.Inode, l.First, last)
+		fmt.Fprintf(&b, "%d: %s  %s %d %s:%d %d %s\n", i+1, class, access, cmp.Or(owners[i], -1), deviceText(l.Device), l.Inode, l.First, last)
 	}
 	return b.String(), err
 }

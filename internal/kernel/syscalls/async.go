@@ -54,7 +54,7 @@ func (s *owning) load(c *Call) error {
 	if s.owner.Kind < abi.F_OWNER_TID || s.owner.Kind > abi.F_OWNER_PGRP {
 		return abi.EINVAL
 	}
-	return nil
+	return c.Thread.TakePIDs(&s.owner.ID)
 }
 
 func fcntlSetSignal(c *Call) (uint64, error) {
@@ -66,7 +66,11 @@ func fcntlSetSignal(c *Call) (uint64, error) {
 }
 
 func fcntlGetAsync(c *Call) (uint64, error) {
-	switch async, err := apply[proc.Async](c, proc.SetAsync{}); {
+	async, err := apply[proc.Async](c, proc.SetAsync{})
+	if err == nil {
+		err = c.Thread.ShowPIDs(&async.Owner.ID)
+	}
+	switch {
 	case err != nil:
 		return 0, err
 	case c.Int(1) == abi.F_GETSIG:

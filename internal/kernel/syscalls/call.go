@@ -34,6 +34,7 @@ type Call struct {
 	Yielded   bool
 	walked    bool  // it has begun on a path
 	knowsMaps bool  // see learnMaps
+	tookPIDs  bool  // see takePIDs
 	resolve   uint8 // the flags with which openat2 confines its walk
 	// Ask is for the handler that makes one request and needs no other state.
 	Ask node.Ask
@@ -45,8 +46,10 @@ type Call struct {
 	watched *watchedCall
 	ended   *endedCall
 	walk    *walkingCall
-	bill    caps.Bill // see keep
-	sofar   uint64    // the result, while it is not known whether errCutShort ends the call
+	// clockOwner, unless it is 0, is the pid for the number in the id of the call's clock.
+	clockOwner proc.PID
+	bill       caps.Bill // see keep
+	sofar      uint64    // the result, while it is not known whether errCutShort ends the call
 }
 
 // A Sequel is some instructions that have only read memory, and the registers that they have left.
@@ -92,6 +95,11 @@ func (c *Call) Step() (uint64, error) {
 			return 0, err
 		}
 	}
+	if c.Thread.Credentials.PIDs() != nil {
+		if err := c.takePIDs(); err != nil {
+			return 0, err
+		}
+	}
 	if restate := table[c.Number].Restate; restate != nil {
 		if err := restate(c); err != nil {
 			return 0, err
@@ -111,6 +119,7 @@ func (c *Call) Step() (uint64, error) {
 			fs.EndCall(c.Task)
 		}
 		c.Task.EndKill()
+		c.Thread.EndTranslation()
 		c.bill.Refund(c.Node)
 		c.countTransfer(row, result, err)
 	}
@@ -211,7 +220,7 @@ func (c *Call) Edit(ask *node.Ask, edit proc.Edit) (uint64, error) {
 
 // Raise sends the calling thread a signal from the kernel, such as SIGPIPE.
 func (c *Call) Raise(signal abi.Signal) {
-	c.Thread.Signal(abi.SigInfo{Signal: signal, Code: abi.SI_USER, PID: c.Thread.Process.PID, UID: int32(c.Thread.Credentials.Real().UID)})
+	c.Thread.Signal(abi.SigInfo{Signal: signal, Code: abi.SI_USER, PID: c.Thread.Own().PID, UID: int32(c.Thread.Credentials.Real().UID)})
 }
 
 // Deadline turns a timeout in nanoseconds into a time. Every step of a call gets the same answer,

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/namespace"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
@@ -75,6 +76,8 @@ func (s *cloning) step(c *Call) (uint64, error) {
 			abi.CLONE_CHILD_CLEARTID | abi.CLONE_DETACHED | abi.CLONE_PTRACE | abi.CLONE_UNTRACED | abi.CLONE_PARENT | abi.CLONE_IO
 	)
 	switch kind := s.Flags &^ extras; {
+	case kind == thread && c.Thread.Credentials.BearsAbroad(), s.Flags&abi.CLONE_PARENT != 0 && kind != thread && c.Thread.Own().PID == namespace.InitNumber:
+		return 0, abi.EINVAL
 	case kind == thread:
 	case kind&^(process|shared) != 0 || kind&shared != 0 && kind&abi.CLONE_VM == 0 || s.Flags&abi.CSIGNAL > uint64(abi.MaxSignal),
 		kind&abi.CLONE_FS != 0 && kind&(abi.CLONE_NEWNS|abi.CLONE_NEWUSER) != 0, kind&abi.CLONE_NEWIPC != 0 && s.Flags&abi.CLONE_SYSVSEM != 0:

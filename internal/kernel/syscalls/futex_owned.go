@@ -12,8 +12,8 @@ import (
 	"rookery/internal/machine"
 )
 
-// The futexes that Linux has for priority inheritance, whose word is the id of the thread that owns them. No thread
-// has a priority to lend, so they are plain locks, and no kernel keeps anything of them but who waits for them.
+// The futexes that Linux has for priority inheritance, whose word is the id of the thread that owns them, in its PID
+// namespace. No thread has a priority to lend, so they are plain locks, and no kernel keeps anything of them but who waits for them.
 //
 // Invariant: a thread sleeps only on a word that has FUTEX_WAITERS, and whoever clears that wakes all. An unlock
 // that finds a sleeper does not clear it, but writes that thread's id into the word, and then wakes it alone.
@@ -84,7 +84,7 @@ func (s *futexLocking) contend(c *Call, op int) (err error) {
 			}
 			s.deadline = c.Thread.Until(s.clock, s.deadline)
 		}
-		s.claim = vm.Claim{TID: c.Thread.TID, Since: c.Node.Now()}
+		s.claim = vm.Claim{TID: c.Thread.Own().TID, Since: c.Node.Now()}
 	}
 	for {
 		if c.Ask.Begun() {
@@ -137,20 +137,24 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 	}
 	switch {
 	case owner == 0:
-		binary.LittleEndian.PutUint32(word, value|uint32(c.Thread.TID))
+		binary.LittleEndian.PutUint32(word, value|uint32(c.Thread.Own().TID))
 		return true, nil
-	case owner == c.Thread.TID && s.heir:
+	case owner == c.Thread.Own().TID && s.heir:
 		return true, nil
-	case owner == c.Thread.TID:
+	case owner == c.Thread.Own().TID:
 		return false, abi.EDEADLK
 	case s.ending != nil && owner != s.holder:
 		return false, s.ending
 	case owner != s.owner:
+		tid := owner
+		if err := c.Thread.TakePIDs(&tid); err != nil {
+			return false, err
+		}
 		s.owner, s.search, s.heirs = owner, node.Ask{}, node.Ask{}
-		_ = s.search.Do(c.Task, c.Node.ID, proc.MayOwn{TID: owner, Key: key, Since: s.since})
+		_ = s.search.Do(c.Task, c.Node.ID, proc.MayOwn{TID: tid, Key: key, Since: s.since})
 		return false, nil
 	case absent != nil && s.slept: // it had gone before the word was read, and so will never unlock
-		binary.LittleEndian.PutUint32(word, uint32(c.Thread.TID)|abi.FUTEX_WAITERS|abi.FUTEX_OWNER_DIED)
+		binary.LittleEndian.PutUint32(word, uint32(c.Thread.Own().TID)|abi.FUTEX_WAITERS|abi.FUTEX_OWNER_DIED)
 		return true, nil
 	case absent != nil && value&abi.FUTEX_WAITERS != 0 && !s.heirs.Begun():
 		_ = s.heirs.Do(c.Task, key.Home(), vm.FutexClaimed{Key: key})
@@ -188,7 +192,7 @@ func unlockFutex(c *Call) (err error) {
 		}
 		if _, value, err := ownedWord(c); err != nil {
 			return err
-		} else if ownerOf(value) != c.Thread.TID {
+		} else if ownerOf(value) != c.Thread.Own().TID {
 			return abi.EPERM
 		}
 	}

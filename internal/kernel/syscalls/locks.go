@@ -60,6 +60,9 @@ func fcntlLock(c *Call) (uint64, error) {
 		}
 	}
 	found, err := apply[abi.Flock](c, op)
+	if err == nil && found.PID > 0 {
+		err = c.Thread.ShowPIDs(&found.PID)
+	}
 	if err == nil && op.Test {
 		if s.lock.Type = found.Type; found.Type != abi.F_UNLCK {
 			s.lock = found

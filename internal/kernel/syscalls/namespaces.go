@@ -20,7 +20,7 @@ func init() {
 	declareIoctl(ioctlNamespace, abi.NS_GET_USERNS, abi.NS_GET_PARENT, abi.NS_GET_NSTYPE, abi.NS_GET_OWNER_UID)
 }
 
-const onlySomeNamespaces = "no PID, cgroup or time namespaces"
+const onlySomeNamespaces = "no time namespaces"
 
 // requireAlone refuses a thread that would stop sharing what its process's threads must.
 func (c *Call) requireAlone() error {
@@ -137,10 +137,16 @@ func ioctlNamespace(c *Call) (uint64, error) {
 	} else if err != nil || c.Int(1) == abi.NS_GET_NSTYPE {
 		return namespace.Kind(id).Flag(), err
 	}
-	owner, err := namespace.OwnerOf(c.Task, &s.asks[1], id)
+	described, err := namespace.Describe(c.Task, &s.asks[1], id)
+	owner := described.Owner
 	switch isUsers := namespace.Kind(id) == cred.UserKind; {
 	case err != nil:
 		return 0, err
+	case namespace.Kind(id) == cred.PIDKind && c.Int(1) == abi.NS_GET_PARENT:
+		if described.PIDs == nil || !described.PIDs.Parent.IsWithin(c.Thread.Credentials.PIDs()) {
+			return 0, abi.EPERM
+		}
+		return s.openRelative(c, cred.PIDKind, described.PIDs.Parent.Name())
 	case !isUsers && c.Int(1) != abi.NS_GET_USERNS:
 		return 0, abi.EINVAL
 	case c.Int(1) == abi.NS_GET_OWNER_UID:
@@ -154,14 +160,16 @@ func ioctlNamespace(c *Call) (uint64, error) {
 	if !owner.IsWithin(c.users()) {
 		return 0, abi.EPERM
 	}
+	return s.openRelative(c, cred.UserKind, cmp.Or(owner, new(cred.UserNamespace)).ID)
+}
+
+// openRelative ends an ioctl that gives a descriptor for a namespace, where 0 stands for the first of the kind.
+func (s *namespaceState) openRelative(c *Call, kind cred.NamespaceKind, id namespace.ID) (uint64, error) {
 	a, err := c.Attributes()
 	if err != nil {
 		return 0, err
 	}
-	if id = namespace.First(node.Name{}, cred.UserKind); owner != nil {
-		id = owner.ID
-	}
-	if s.opened, err = fs.OpenNamespace(c.Task, &s.asks[2], id, a.FS.Job.Name(), abi.O_RDONLY); err != nil {
+	if s.opened, err = fs.OpenNamespace(c.Task, &s.asks[2], cmp.Or(id, namespace.First(node.Name{}, kind)), a.FS.Job.Name(), abi.O_RDONLY); err != nil {
 		return 0, err
 	}
 	return ioctlNamespace(c)

@@ -1,11 +1,11 @@
 package syscalls
 
 import (
-	"strconv"
-	"strings"
+	"cmp"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
@@ -54,16 +54,7 @@ func signalledPID(c *Call, fd int) (proc.PID, error) {
 	if err != abi.EBADF {
 		return named.PID, err
 	}
-	status, err := caps.Do[caps.Status](c.Task, &s.describe, c.Files(), fd, caps.Describe{})
-	if err != nil {
-		return 0, err
-	}
-	name, inProc := strings.CutPrefix(status.Path, "/proc/")
-	number, err := strconv.ParseInt(name, 10, 32)
-	if !inProc || err != nil || status.Flags&abi.O_PATH != 0 {
-		return 0, abi.EBADF
-	}
-	return proc.PID(number), nil
+	return caps.Do[proc.PID](c.Task, &s.describe, c.Files(), fd, fs.ProcessOf{})
 }
 
 func sysPidfdSendSignal(c *Call) (uint64, error) {
@@ -73,6 +64,9 @@ func sysPidfdSendSignal(c *Call) (uint64, error) {
 	pid, err := signalledPID(c, c.Int(0))
 	if err != nil {
 		return 0, err
+	}
+	if number, err := c.showPID(pid, nil); err != nil || number == 0 { // it is outside the caller's PID namespace
+		return 0, cmp.Or[error](err, abi.EINVAL)
 	}
 	info, err := c.sigInfo(c.Int(1), abi.SI_USER, c.Args[2], pid)
 	if err != nil {

@@ -198,7 +198,8 @@ func (s *reniceState) choose(c *Call, which int) (tids []proc.PID, err error) {
 		}
 	}
 	for _, d := range all.Found {
-		if which == abi.PRIO_USER && d.Attributes.Credentials.Real().UID == uid || which == abi.PRIO_PGRP && d.Attributes.Group == who {
+		of := d.Attributes.Credentials
+		if which == abi.PRIO_USER && of.Real().UID == uid && of.PIDs().IsWithin(c.Thread.Credentials.PIDs()) || which == abi.PRIO_PGRP && d.Attributes.Group == who {
 			tids = append(tids, d.Threads...)
 		}
 	}

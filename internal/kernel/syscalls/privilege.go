@@ -63,7 +63,8 @@ func capabilityHeader(c *Call) (words int, tid proc.PID, err error) {
 		c.Store(c.Args[0], int32(version3))
 		return 0, 0, abi.EINVAL
 	}
-	return words, cmp.Or(header.TID, c.Thread.TID), nil
+	err = c.Thread.TakePIDs(&header.TID)
+	return words, cmp.Or(header.TID, c.Thread.TID), err
 }
 
 var capabilityWords = stateOf[int]()

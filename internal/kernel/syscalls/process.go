@@ -10,8 +10,8 @@ func init() {
 		Syscall{Name: "exit", Run: sysExit, Changes: true},
 		Syscall{Name: "exit_group", Run: sysExitGroup, Changes: true},
 		Syscall{Name: "set_tid_address", Run: sysSetTIDAddress},
-		Syscall{Name: "getpid", Run: func(c *Call) (uint64, error) { return uint64(c.Thread.Process.PID), nil }},
-		Syscall{Name: "gettid", Run: func(c *Call) (uint64, error) { return uint64(c.Thread.TID), nil }},
+		Syscall{Name: "getpid", Run: func(c *Call) (uint64, error) { return uint64(c.Thread.Own().PID), nil }},
+		Syscall{Name: "gettid", Run: func(c *Call) (uint64, error) { return uint64(c.Thread.Own().TID), nil }},
 		Syscall{Name: "getppid", Run: sysGetppid},
 		Syscall{Name: "getpgid", Run: sysGetpgid},
 		Syscall{Name: "getsid", Run: sysGetsid},
@@ -48,7 +48,7 @@ func sysExitGroup(c *Call) (uint64, error) {
 
 func sysSetTIDAddress(c *Call) (uint64, error) {
 	c.Thread.ClearTID = c.Args[0]
-	return uint64(c.Thread.TID), nil
+	return uint64(c.Thread.Own().TID), nil
 }
 
 func sysGetppid(c *Call) (uint64, error) {
@@ -56,7 +56,7 @@ func sysGetppid(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return uint64(a.Parent), nil
+	return c.showPID(a.Parent, nil)
 }
 
 // membershipOf returns that of the process that the first argument names.
@@ -73,12 +73,12 @@ func membershipOf(c *Call) (proc.Membership, error) {
 
 func sysGetpgid(c *Call) (uint64, error) {
 	m, err := membershipOf(c)
-	return uint64(m.Group), err
+	return c.showPID(m.Group, err)
 }
 
 func sysGetsid(c *Call) (uint64, error) {
 	m, err := membershipOf(c)
-	return uint64(m.Session), err
+	return c.showPID(m.Session, err)
 }
 
 func sysSetpgid(c *Call) (uint64, error) {
@@ -100,5 +100,5 @@ func sysSetpgid(c *Call) (uint64, error) {
 
 func sysSetsid(c *Call) (uint64, error) {
 	pid := c.Thread.Process.PID
-	return uint64(pid), c.Ask.Do(c.Task, c.Node.ID, &proc.SetGroup{PID: pid, Group: pid, NewSession: true})
+	return uint64(c.Thread.Own().PID), c.Ask.Do(c.Task, c.Node.ID, &proc.SetGroup{PID: pid, Group: pid, NewSession: true})
 }

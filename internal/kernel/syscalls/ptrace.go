@@ -3,6 +3,7 @@ package syscalls
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
@@ -37,7 +38,11 @@ func sysPtrace(c *Call) (uint64, error) {
 			return 0, err
 		}
 	}
-	output, err := node.Do[[]byte](c.Task, &c.Ask, p.Home, &proc.Ptrace{TraceRequest: r})
+	var output []byte
+	answer, err := node.Do[any](c.Task, &c.Ask, p.Home, &proc.Ptrace{TraceRequest: r})
+	if err == nil {
+		output, err = showTraced(c, answer)
+	}
 	if err == abi.EACCES {
 		return 0, abi.EIO
 	} else if err != nil {
@@ -65,6 +70,32 @@ func sysPtrace(c *Call) (uint64, error) {
 		c.storeWords(r.Data+8, uint64(len(output)))
 	}
 	return 0, nil
+}
+
+// showTraced lays out the answer to a TraceRequest. As on Linux, a signal is shown as the tracee would see it.
+func showTraced(c *Call, answer any) (b []byte, _ error) {
+	switch answer := answer.(type) {
+	case []byte:
+		return answer, nil
+	case proc.EventPID:
+		number, err := c.showPID(proc.PID(answer), nil)
+		return binary.LittleEndian.AppendUint64(nil, number), err
+	case proc.Peeked:
+		infos := slices.Clone(answer.Infos)
+		var senders []*proc.PID
+		for i := range infos {
+			if infos[i].HasPID {
+				senders = append(senders, &infos[i].PID)
+			}
+		}
+		if err := c.Thread.Translator().Show(c.Task, answer.In.Name(), senders...); err != nil {
+			return nil, err
+		}
+		for _, info := range infos {
+			b = append(b, info.Bytes()...)
+		}
+	}
+	return b, nil
 }
 
 func attachTracee(c *Call, r *proc.TraceRequest) error {

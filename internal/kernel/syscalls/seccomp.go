@@ -68,7 +68,7 @@ func addFilter(c *Call, flags int) (_ uint64, err error) {
 	if refuser != 0 && flags&abi.SECCOMP_FILTER_FLAG_TSYNC_ESRCH != 0 {
 		return 0, abi.ESRCH
 	}
-	return uint64(refuser), err
+	return c.showPID(refuser, err)
 }
 
 // loadFilter returns the thread's filters, with the struct sock_fprog of the third argument.

@@ -149,7 +149,7 @@ func sysSigtimedwait(c *Call) (_ uint64, err error) {
 		}
 		s.deadline = c.Deadline(timeout)
 	}
-	info, err := c.Thread.TakeSignal(s.wanted)
+	info, err := c.Thread.ReadSignal(s.wanted)
 	switch {
 	case err != nil:
 		return 0, err
@@ -188,7 +188,7 @@ func sysSigaltstack(c *Call) (uint64, error) {
 // sigInfo describes a signal that the caller sends, from the siginfo_t at addr if that is not 0. Only
 // a thread that is its own target may pretend to be the kernel, or kill.
 func (c *Call) sigInfo(signal int, code int32, addr uint64, target proc.PID) (abi.SigInfo, error) {
-	info := abi.SigInfo{Code: code, PID: c.Thread.Process.PID, UID: int32(c.Thread.Credentials.Real().UID)}
+	info := abi.SigInfo{Code: code, HasPID: true, PID: c.Thread.Process.PID, UID: int32(c.Thread.Credentials.Real().UID)}
 	if signal < 0 || signal > int(abi.MaxSignal) {
 		return info, abi.EINVAL
 	}
@@ -201,6 +201,8 @@ func (c *Call) sigInfo(signal int, code int32, addr uint64, target proc.PID) (ab
 			return info, abi.EINVAL
 		} else if (info.Code >= 0 || info.Code == abi.SI_TKILL) && target != c.Thread.TID {
 			return info, abi.EPERM
+		} else if info.Code == abi.SI_QUEUE && info.PID == c.Thread.Own().PID { // so that one in a PID namespace below sees 0
+			info.PID, info.HasPID = c.Thread.Process.PID, true
 		}
 	}
 	info.Signal = abi.Signal(signal)
@@ -219,14 +221,14 @@ var signallingOf = stateOf[signalling]()
 
 // sender describes the caller to the target of a signal. It may have to wait.
 func (c *Call) sender() (*proc.Sender, error) {
-	if c.Thread.Capable(abi.CAP_KILL) && !c.Thread.Credentials.HasTenant() || c.Ask.Begun() {
+	if c.Thread.Capable(abi.CAP_KILL) && !c.Thread.Credentials.HasTenant() && c.Thread.Credentials.PIDs() == nil || c.Ask.Begun() {
 		return nil, nil
 	}
 	a, err := c.Attributes()
 	if err != nil {
 		return nil, err
 	}
-	return &proc.Sender{PID: c.Thread.Process.PID, Session: a.Session, Credentials: c.Thread.Credentials}, nil
+	return &proc.Sender{PID: c.Thread.Process.PID, Session: a.Session, Reaper: a.Reaper, Credentials: c.Thread.Credentials}, nil
 }
 
 // send signals a thread, or a process if tid is 0. If the target wants its user's signals counted, it does that and sends again.

@@ -33,7 +33,7 @@ func readSignal(c *Call, from caps.Cap, wanted proc.SignalsWanted) ([]byte, erro
 	if err := c.guard(from); err != nil {
 		return nil, err
 	}
-	info, err := c.Thread.TakeSignal(wanted.Signals)
+	info, err := c.Thread.ReadSignal(wanted.Signals)
 	switch {
 	case err != nil:
 		return nil, err

@@ -319,8 +319,15 @@ func sysGetsockopt(c *Call) (uint64, error) {
 			return 0, err
 		}
 	}
-	op.Room = int(*room)
+	isPeer := op.Option == socket.Option{Level: abi.SOL_SOCKET, Name: abi.SO_PEERCRED}
+	if op.Room = int(*room); isPeer && op.Room >= 0 { // its pid must come whole
+		op.Room = socket.IdentitySize
+	}
 	value, err := apply[[]byte](c, op)
+	if err == nil && isPeer {
+		value, err = c.showPIDAt(value)
+		value = value[:min(len(value), int(*room))]
+	}
 	if err != nil {
 		return 0, err
 	} else if len(value) > op.Room { // a list is given whole or not at all

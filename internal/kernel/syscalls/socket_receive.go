@@ -126,7 +126,11 @@ func (r *receiving) receive(c *Call, flags uint32) error {
 		if err := c.measure(r.header.Control, min(r.header.ControlLen, maxControl), &r.controlSize); err != nil {
 			return err
 		}
-		r.trim(c)
+		sender := r.last.Sender.ShownIn(c.users())
+		if err := c.Thread.ShowPIDs(&sender.PID); err != nil {
+			return err
+		}
+		r.trim(c, sender)
 	}
 	if len(r.last.Rights) == 0 {
 		return nil
@@ -257,13 +261,13 @@ func (r *receiving) take(c *Call, flags uint32) error {
 }
 
 // trim adds what the socket has asked to be told, and closes the descriptors for which there is then no room.
-func (r *receiving) trim(c *Call) {
+func (r *receiving) trim(c *Call, sender socket.Identity) {
 	r.trimmed = true
 	for _, control := range r.last.Controls {
 		r.addControl(control.Kind.Level, control.Kind.Name, control.Body)
 	}
 	if r.last.Sender.PID != 0 {
-		r.addControl(abi.SOL_SOCKET, abi.SCM_CREDENTIALS, r.last.Sender.ShownIn(c.users()).Bytes())
+		r.addControl(abi.SOL_SOCKET, abi.SCM_CREDENTIALS, sender.Bytes())
 	}
 	fit := max(r.controlRoom()-abi.CmsghdrSize, 0) / 4
 	if fit < len(r.last.Rights) {

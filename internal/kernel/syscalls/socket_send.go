@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/namespace"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -165,7 +166,7 @@ func (s *sending) loadControl(c *Call) (err error) {
 				s.fds = append(s.fds, int(int32(le.Uint32(fd))))
 			}
 		case kind == abi.SCM_CREDENTIALS:
-			if s.by, err = socket.Claim(body, c.Thread.Process.PID, c.Thread.Credentials); err != nil {
+			if err := s.claim(c, body); err != nil {
 				return err
 			}
 		default:
@@ -174,6 +175,18 @@ func (s *sending) loadControl(c *Call) (err error) {
 		b = b[min(controlSpace(int(length)), len(b)):]
 	}
 	return nil
+}
+
+// claim reads SCM_CREDENTIALS. If it must wait, loadControl is to begin again.
+func (s *sending) claim(c *Call, body []byte) (err error) {
+	if s.by, err = socket.Claim(body, c.Thread.Own().PID, c.Thread.Credentials); err != nil {
+		return err
+	} else if err = c.Thread.TakePIDs(&s.by.PID); err != nil {
+		s.by, s.controls, s.fds = socket.Identity{}, nil, nil
+	} else if s.by.PID == namespace.Nobody {
+		return abi.ESRCH
+	}
+	return err
 }
 
 // controlSpace is how much room a control message of this length takes.

@@ -147,6 +147,9 @@ func controlIPC(c *Call, r *sysv.Control, addr uint64) (uint64, error) {
 	if c.Changed = command != abi.IPC_STAT; err != nil || c.Changed {
 		return 0, err
 	}
+	if err := c.Thread.ShowPIDs(status.PIDs()...); err != nil {
+		return 0, err
+	}
 	status.ShowIn(c.users())
 	whole, _ := structOf(kind, &status)
 	if c.Store(addr, whole); byIndex {

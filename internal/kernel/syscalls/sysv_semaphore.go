@@ -60,6 +60,9 @@ func controlSemaphores(c *Call) (_ uint64, err error) {
 		c.Store(c.Args[3], values)
 	}
 	result, _ := answer.(int)
+	if r.Command == abi.GETPID {
+		return c.showPID(int32(result), err)
+	}
 	return uint64(result), err
 }
 

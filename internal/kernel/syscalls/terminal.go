@@ -170,6 +170,10 @@ func ioctlTerminal(c *Call) (uint64, error) {
 	case op.Command == abi.TIOCNOTTY:
 		_, err := c.Edit(&takingOver(c).adopt, setTerminal{last: takingOver(c).last})
 		return 0, onlyWaiting(err) // a terminal that has been taken since stays
+	case op.Command == abi.TIOCGPGRP || op.Command == abi.TIOCGSID:
+		if reply.Bytes, err = c.showPIDAt(reply.Bytes); err != nil {
+			return 0, err
+		}
 	}
 	c.Mem.Write(c.Args[2], reply.Bytes)
 	return 0, nil
@@ -206,6 +210,8 @@ func loadTerminalControl(c *Call, op *terminal.Control) (err error) {
 // loadForeground finds the session of the group that is named. As on Linux, a process may stand for the group that it is yet to lead.
 func loadForeground(c *Call, op *terminal.Control) (err error) {
 	if err := c.Load(c.Args[2], &op.Number); err != nil || op.Number <= 0 {
+		return err
+	} else if err := c.Thread.TakePIDs(&op.Number); err != nil {
 		return err
 	}
 	op.Session, err = node.Do[proc.PID](c.Task, secondAsk(c), c.Node.ID, &proc.FindSession{ID: op.Number})

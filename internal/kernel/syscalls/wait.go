@@ -28,6 +28,9 @@ func wait(c *Call, child, group proc.PID, options uint32) (proc.Waited, error) {
 	p := c.Thread.Process
 	found, err := node.Do[proc.Waited](c.Task, &c.Ask, p.Home, &proc.Wait{Parent: p.PID, Thread: c.Thread.TID, Child: child, Group: group, Options: options})
 	c.Changed = found.PID != 0 && options&abi.WNOWAIT == 0
+	if err == nil {
+		err = c.Thread.ShowPIDs(&found.PID)
+	}
 	return found, err
 }
 

@@ -47,7 +47,7 @@ func (q *queue) notify(t *node.Task, round *node.Round, sender socket.Identity) 
 	case r.How == abi.SIGEV_THREAD:
 		round.Ask(t, r.Socket.Home, r.sendCookie(wokenUp))
 	case r.How == abi.SIGEV_SIGNAL:
-		round.Ask(t, t.Node.ID, proc.KillRequest(r.PID, abi.SigInfo{Signal: r.Signal, Code: abi.SI_MESGQ, PID: sender.PID, UID: int32(sender.UID), Value: r.Value}))
+		round.Ask(t, t.Node.ID, proc.KillRequest(r.PID, abi.SigInfo{Signal: r.Signal, Code: abi.SI_MESGQ, HasPID: true, PID: sender.PID, UID: int32(sender.UID), Value: r.Value}))
 	}
 }
 

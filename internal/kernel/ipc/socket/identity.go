@@ -33,7 +33,7 @@ func Claim(body []byte, pid int32, by *cred.Credentials) (claim Identity, err er
 	switch own := by.Get(); {
 	case err != nil, len(body) != IdentitySize, claim.UID == cred.NoID, claim.GID == cred.NoID:
 		return claim, abi.EINVAL
-	case claim.PID != pid && !by.Capable(abi.CAP_SYS_ADMIN),
+	case claim.PID != pid && !by.AdministersPIDs(),
 		!own.User.Has(claim.UID) && !by.CapableWithin(abi.CAP_SETUID), !own.Group.Has(claim.GID) && !by.CapableWithin(abi.CAP_SETGID):
 		return claim, abi.EPERM
 	case claim.PID <= 0:

@@ -26,6 +26,11 @@ type Status struct {
 	Resident uint64
 }
 
+// PIDs are the places at which it names processes.
+func (s *Status) PIDs() []*int32 {
+	return []*int32{&s.Queue.Lspid, &s.Queue.Lrpid, &s.Segment.Cpid, &s.Segment.Lpid}
+}
+
 // ShowIn gives it the ids of a user namespace.
 func (s *Status) ShowIn(users *cred.UserNamespace) {
 	for _, p := range []*abi.IPCPerm{&s.Queue.Perm, &s.Set.Perm, &s.Segment.Perm} {
