@@ -108,7 +108,7 @@ func imagePullCommand() *cobra.Command {
 	cmd.Long = cmd.Short + "." + containerHelp
 	// This reaches a registry that has no TLS, and gains nothing that could be measured. It is off because the password then goes in
 	// the clear. Turn it on only on a network that you trust. See journal/bugs/a13-pull-sends-the-password-in-the-clear.md.
-	insecure := cmd.Flags().Bool("insecure", false, "allow plain HTTP, which otherwise only a registry on this machine may use")
+	insecure := cmd.Flags().Bool("insecure", false, "allow plain HTTP to other machines, and storage or a token service at another private address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, stop := interruptible(cmd)
 		defer stop()

@@ -47,7 +47,7 @@ func TestInPIDNamespaces(t *testing.T) {
 		if name == "process_one_outlives_a_kill" { // the chip's
 			return nil
 		}
-		return useMounts(guest, name, seed, 4+round%3, round%2*2000, round%2 == 1)
+		return communicate(guest, name, seed, int(seed))
 	}
 	for _, subject := range []string{"process", "signal", "ptrace", "futex", "timer", "terminal", "sysv", "queue", "locks", "owners", "proc"} {
 		t.Run(subject, func(t *testing.T) {

@@ -61,7 +61,7 @@ type catalog struct {
 func (s source) chooseFrom(top []byte) (*container, error) {
 	c := catalog{source: s, seen: map[v1.Hash]bool{}}
 	if err := c.visit(top, v1.Descriptor{}); err != nil {
-		return nil, fmt.Errorf("the image is damaged, or cannot be read: %w", err)
+		return nil, fmt.Errorf("the image %s: %w", blame(err, "cannot be fetched", "is damaged, or cannot be read"), err)
 	}
 	if c.missing != nil && !slices.ContainsFunc(c.found, container.fits) {
 		return nil, fmt.Errorf("the image is damaged, or was saved without its part for %v: %w", platform, c.missing)
@@ -73,7 +73,7 @@ func (s source) chooseFrom(top []byte) (*container, error) {
 func (c *catalog) visit(text []byte, entry v1.Descriptor) error {
 	var document struct {
 		v1.Manifest
-		Manifests []v1.Descriptor
+		Manifests []indexEntry
 	}
 	if err := json.Unmarshal(text, &document); err != nil {
 		return err
@@ -113,13 +113,23 @@ func (c *catalog) visit(text []byte, entry v1.Descriptor) error {
 	return nil
 }
 
-func (c *catalog) visitEntry(entry v1.Descriptor) error {
+// An indexEntry's digest is parsed only if it is wanted, since another platform's may be of an algorithm that is not known.
+type indexEntry struct {
+	v1.Descriptor
+	Digest string `json:"digest"`
+}
+
+func (c *catalog) visitEntry(listed indexEntry) (err error) {
+	entry := listed.Descriptor
 	if p := entry.Platform; p != nil && p.Architecture != "" && platformName(p.OS, p.Architecture) != platform.String() {
 		c.others = append(c.others, platformName(p.OS, p.Architecture))
 		return nil
 	}
-	if c.seen[entry.Digest] || !entry.MediaType.IsIndex() && !entry.MediaType.IsImage() {
+	if !entry.MediaType.IsIndex() && !entry.MediaType.IsImage() {
 		return nil
+	}
+	if entry.Digest, err = v1.NewHash(listed.Digest); err != nil || c.seen[entry.Digest] {
+		return err
 	}
 	c.seen[entry.Digest] = true
 	if len(c.seen) > maxManifests {

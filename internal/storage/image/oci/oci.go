@@ -77,7 +77,7 @@ func (c container) unpack(ctx context.Context, d *store.Draft) error {
 	})}
 	for i, open := range c.layers {
 		if err := addLayer(ctx, d, open, sums[i], progress.Count(fmt.Sprintf("layer %d of %d,", i+1, len(sums)), 0)); err != nil {
-			return fmt.Errorf("layer %d of %d (%.19s) is damaged, unsafe or too large: %w", i+1, len(sums), sums[i], err)
+			return fmt.Errorf("layer %d of %d (%.19s) %s: %w", i+1, len(sums), sums[i], blame(err, "cannot be fetched", "is damaged, unsafe or too large"), err)
 		}
 	}
 	return d.NameMachine()

@@ -7,11 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
-	"net/netip"
-	"path"
+	"strings"
 
-	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
@@ -23,12 +22,12 @@ import (
 )
 
 // Pull makes an image of one in a registry, with the credentials that Docker or Podman would use. Plain HTTP is
-// spoken only to this machine, unless insecure is set.
+// spoken only to this machine, and the registry may name no other private address, unless insecure is set.
 func Pull(ctx context.Context, s store.Store, reference string, insecure bool) (h image.Hash, err error) {
 	var options []name.Option
 	var way http.RoundTripper = secure{remote.DefaultTransport}
 	if insecure {
-		options, way = append(options, name.Insecure), remote.DefaultTransport
+		options, way = append(options, name.Insecure), nearby{remote.DefaultTransport}
 	}
 	ref, err := name.ParseReference(reference, options...)
 	if err != nil {
@@ -40,6 +39,8 @@ func Pull(ctx context.Context, s store.Store, reference string, insecure bool) (
 	}
 	if refusal, is := errors.AsType[*transport.Error](err); is && (refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden) {
 		err = fmt.Errorf("%w; check the name, or run `docker login %s`", err, ref.Context().RegistryStr())
+	} else if err != nil && !insecure && strings.Contains(err.Error(), "link-local") { // the library's error has no type
+		err = fmt.Errorf("%w; if the registry's storage or token service is on your private network, give --insecure", err)
 	}
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return h, fmt.Errorf("pulling %s: %w", reference, err)
@@ -47,23 +48,8 @@ func Pull(ctx context.Context, s store.Store, reference string, insecure bool) (
 	return h, nil
 }
 
-// secure refuses plain HTTP to any other machine. The library would fall back to that at a private address, and a redirect
-// or the address of a token may name it too. Each request passes here.
-type secure struct{ http.RoundTripper }
-
-func (s secure) RoundTrip(r *http.Request) (*http.Response, error) {
-	host := r.URL.Hostname()
-	if address, _ := netip.ParseAddr(host); r.URL.Scheme == "https" || host == "localhost" || address.IsLoopback() {
-		return s.RoundTripper.RoundTrip(r)
-	}
-	if r.Body != nil {
-		r.Body.Close()
-	}
-	return nil, fmt.Errorf("plain HTTP to %s would show your password to the network, and anyone there could supply the image: give --insecure to allow it", r.URL.Host)
-}
-
 func locate(ctx context.Context, ref name.Reference, way http.RoundTripper) (*container, error) {
-	puller, err := remote.NewPuller(remote.WithTransport(boundedManifests{way}), remote.WithAuthFromKeychain(authn.DefaultKeychain))
+	puller, err := remote.NewPuller(remote.WithTransport(boundedManifests{&patient{RoundTripper: way}}), remote.WithAuthFromKeychain(logins()))
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +68,13 @@ func locate(ctx context.Context, ref name.Reference, way http.RoundTripper) (*co
 		return nil, err
 	}
 	return source{
-		manifest: func(digest v1.Hash) (io.ReadCloser, error) { return manifest(ref.Context().Digest(digest.String())) },
+		manifest: func(digest v1.Hash) (io.ReadCloser, error) {
+			found, err := manifest(ref.Context().Digest(digest.String()))
+			if refusal, is := errors.AsType[*transport.Error](err); is && refusal.StatusCode == http.StatusNotFound {
+				err = fmt.Errorf("%w: %w", fs.ErrNotExist, err) // a mirror may hold only some of an index
+			}
+			return found, err
+		},
 		blob: func(digest v1.Hash) (io.ReadCloser, error) {
 			layer, err := puller.Layer(ctx, ref.Context().Digest(digest.String()))
 			if err != nil {
@@ -91,15 +83,4 @@ func locate(ctx context.Context, ref name.Reference, way http.RoundTripper) (*co
 			return layer.Compressed()
 		},
 	}.chooseFrom(top)
-}
-
-// boundedManifests stops the library from reading more of a manifest than an import would.
-type boundedManifests struct{ http.RoundTripper }
-
-func (b boundedManifests) RoundTrip(r *http.Request) (*http.Response, error) {
-	response, err := b.RoundTripper.RoundTrip(r)
-	if err == nil && path.Base(path.Dir(r.URL.Path)) == "manifests" {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxManifest)
-	}
-	return response, err
 }
