@@ -123,6 +123,28 @@ func TestASeedGivesOneRunWhateverTheChipDoes(t *testing.T) {
 	})
 }
 
+func TestASeedFixesPIDsAndInodesOnAChipThatStaysUp(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/seeded.c")
+	eachSeed(t, 1, func(seed uint64) error {
+		options, kernels := chaos.Options{Seed: seed}, 3+int(seed%3)
+		want, err := runSeededAlone(guest, options, "numbers 0", nil)
+		if err != nil || want.status != 0 || want.notes != "" {
+			return fmt.Errorf("alone, it gave %+v, %v", want, err)
+		}
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0)})
+		defer chip.Close()
+		return finishCleanly(chip, kernels, func() error {
+			for _, anchor := range []int{1, 2, 1} {
+				if got, err := runSeeded(chip, anchor, options, "numbers 0", nil); err != nil || got != want {
+					return fmt.Errorf("alone it gave\n%+v\nand after other jobs\n%+v, %v", want, got, err)
+				}
+			}
+			return nil
+		}, filesLeft, channelsLeft)
+	})
+}
+
 func TestSeedsFindRacesAndNothingElse(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/seeded.c")
@@ -180,6 +202,7 @@ func TestAJobSaysWhatItsSeedDidNotChoose(t *testing.T) {
 		want string
 	}{
 		"input 0":  {message.Data{Stream: message.Stdin, Bytes: []byte("x")}, "it has read a pipe or a terminal"},
+		"load 0":   {nil, "it has read /proc/loadavg"},
 		"signal 0": {message.Signal{Number: 10}, "a signal came from outside"},
 	} {
 		run, err := runSeededAlone(guest, chaos.Options{}, args, func(client *sim.Client) { tell(client, c.send) })

@@ -62,6 +62,11 @@ func (c *Credentials) NewPIDs(id NamespaceID) (Namespace, error) {
 	return Namespace{ID: id, Owner: c.Users(), PIDs: &PIDNamespace{id, c.Users(), c.PIDs()}}, nil
 }
 
+// HasUnshared reports whether the thread has left any namespace in which its job began, given that one for pids.
+func (c *Credentials) HasUnshared(pids NamespaceID) bool {
+	return c.Namespace(PIDKind).ID != pids || c.In(PIDKind, Namespace{}).Get().Namespaces != nil
+}
+
 // AdministersPIDs reports whether the thread has power over the PID namespace that it is in.
 func (c *Credentials) AdministersPIDs() bool {
 	if p := c.PIDs(); p != nil {

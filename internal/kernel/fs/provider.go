@@ -67,6 +67,9 @@ type Query struct {
 // pidsOf is Query.PIDs for a volume. A Proc that a guest has mounted has that as its Top.
 func (c *Context) pidsOf(v Volume) namespace.ID { return cmp.Or(namespace.ID(v.Top), c.PIDs) }
 
+// IsInProc reports whether the walk has ended in a Proc.
+func (p *Path) IsInProc() bool { return p.found.Volume.Kind == Proc }
+
 // ProcessShift is where the number of a file in /proc/PID has the pid. The directory's own has nothing else.
 const ProcessShift = 34
 

@@ -115,10 +115,14 @@ func Create(n *node.Node, r *Record, bytes int) (caps.Ticket, error) {
 	if err := r.Resize(n, bytes); err != nil {
 		return caps.Ticket{}, err
 	}
+	return r.keep(n), nil
+}
+
+func (r *Record) keep(n *node.Node) caps.Ticket {
 	ticket := caps.NewRoot(n, &keeper{id: r.ID}, abi.O_PATH, "")
 	r.keeper = ticket.Cap
 	Begin(n, r)
-	return ticket, nil
+	return ticket
 }
 
 // Resize pays for a value of so many bytes. It may fail with ENOMEM, if that is more than before.

@@ -53,10 +53,13 @@ func NewPIDs(n *node.Node, job node.Name, by *cred.Credentials) (Held, error) {
 	return Held{made, ticket}, err
 }
 
-// ShareInit gives a PID namespace that has just been made here an init that is outside it, and the number of its first process.
-func ShareInit(n *node.Node, id ID, init, first int32) {
-	table := tableOf(n, id)
-	table.pids, table.places[init], table.skipped, table.next = []int32{init}, 0, first-InitNumber-1, 1
+// NewJobsPIDs makes one in which a job is to begin, with an init that is outside it, and gives its first process a number.
+func NewJobsPIDs(n *node.Node, job node.Name, init, first, number int32) Held {
+	made, _ := (*cred.Credentials)(nil).NewPIDs(NewID(n, cred.PIDKind))
+	table := &pidTable{
+		pids: []int32{init, first}, skipped: number - InitNumber - 1, next: 2, places: map[int32]int{init: 0, first: 1}, tasks: map[int32]bool{first: true},
+	}
+	return Held{made, (&Record{Namespace: made, Job: job, Private: table}).keep(n)}
 }
 
 // tableOf returns an empty one for a namespace that has ended.

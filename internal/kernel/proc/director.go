@@ -27,13 +27,14 @@ import (
 func init() { codec.Register((*reminding)(nil), (*rollCall)(nil)) }
 
 type director struct {
-	table   *Table
-	options chaos.Options
-	search  chaos.Search
-	time    *node.Timeline
-	dates   dateMap
-	secret  *node.Secret
-	memory  *rvwmo.Memory // or nil
+	table           *Table
+	options         chaos.Options
+	search          chaos.Search
+	time            *node.Timeline
+	dates           dateMap
+	secret          *node.Secret
+	inodes, devices labels
+	memory          *rvwmo.Memory // or nil
 
 	cast   []*Thread // in the order of their births
 	births uint32
@@ -58,7 +59,7 @@ type director struct {
 	rollCall  *rollCall
 	nextCall  int64
 
-	// disturbance is the first thing to have come at a time that the seed did not choose.
+	// disturbance is the first thing to have come that the seed did not choose.
 	disturbance string
 
 	ready []uint32 `codec:"-"`
@@ -87,7 +88,7 @@ func seedFor(purpose uint64, o *chaos.Options) uint64 {
 
 func (k *Table) newDirector(o *chaos.Options) *director {
 	d := &director{table: k, options: *o, search: chaos.NewSearch(seedFor(forSearch, o), o.Weak), time: node.NewTimeline(), secret: node.NewSecret(seedFor(forGuests, o))}
-	if o.Weak {
+	if d.inodes, d.devices = (labels{}), (labels{}); o.Weak {
 		d.memory = rvwmo.New(seedFor(forMemory, o))
 	}
 	k.directors = append(k.directors, d)
@@ -209,12 +210,16 @@ func (d *director) rest(until int64) bool {
 // isWatching reports whether the order of events would be changed by one that came now.
 func (d *director) isWatching() bool { return d.performing || d.restBegan != 0 }
 
-// disturb records what has come from outside. It ends a rest.
-func (d *director) disturb(format string, args ...any) {
+// remark records what the seed did not choose.
+func (d *director) remark(format string, args ...any) {
 	if d.disturbance == "" {
 		d.disturbance = fmt.Sprintf(format, args...)
 	}
-	if d.restBegan != 0 {
+}
+
+// disturb is remark for what has come from outside. It ends a rest.
+func (d *director) disturb(format string, args ...any) {
+	if d.remark(format, args...); d.restBegan != 0 {
 		d.time.Advance(min(d.table.node.Now(), d.restEnds) - d.restBegan)
 		d.restBegan = 0
 	}

@@ -331,6 +331,8 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	if program.Chaos != nil {
 		root.director = k.newDirector(program.Chaos)
 		p.director, program.Lockstep, program.Profiled = root.director, false, false
+		number := p.isolate(a, &program)
+		first.Credentials, first.numbers = a.Credentials, Numbers{number, number}
 	}
 	if first.Jostled = program.Jostled && program.Chaos == nil; program.Lockstep {
 		first.Stride = newStride(program)

@@ -51,9 +51,10 @@ func (m dateMap) show(n *node.Node, date int64) int64 {
 	return m[at].shown
 }
 
-// ShowStat gives a file's owner and times as the thread is to see them.
+// ShowStat gives a file's numbers, owner and times as the thread is to see them.
 func (t *Thread) ShowStat(st *abi.Stat) {
 	if t.Credentials.Users().ShowStat(st); t.Role != nil {
+		st.Dev, st.Ino = t.Process.ShowDevice(st.Dev), t.Process.ShowInode(st.Ino)
 		dates, n := t.Role.director.dates, t.Task.Node
 		st.Atime, st.Mtime, st.Ctime = dates.show(n, st.Atime), dates.show(n, st.Mtime), dates.show(n, st.Ctime)
 	}

@@ -93,7 +93,7 @@ func (l *loader) onHost(n *node.Node, a *Attributes, machine uint16) (*loaded, e
 	case l.guardian == nil && installed:
 		failure.Reason = l.path + " is the host's program, which cannot run on the chip: start it without the emulator"
 	case l.guardian == nil || h == nil || h.Machine != machine:
-	case l.supervised || l.by.Real() != h.Owner || l.by.Acting() != h.Owner || l.by.Get().Namespaces != nil || a.FS.RootMount != nil || a.FS.CwdMount != nil:
+	case l.supervised || l.by.Real() != h.Owner || l.by.Acting() != h.Owner || l.by.HasUnshared(a.FS.PIDs) || a.FS.RootMount != nil || a.FS.CwdMount != nil:
 		failure.Reason = l.path + " is the host's program, which is not run for a process that has a tracer, a filter, a namespace, a mount or another user"
 	default:
 		p := l.program

@@ -60,7 +60,6 @@ var chipFiles = []fixedFile{
 	{"sys/kernel/pid_max", number(proc.MaxPID + 1)},
 	{"sys/kernel/random/entropy_avail", number(abi.EntropyBits)},
 	{"sys/kernel/random/poolsize", number(abi.EntropyBits)},
-	{"sys/kernel/random/boot_id", text(func(n *node.Node, _ int) string { return uuidText(n.Config.BootID) })},
 	{"sys/kernel/random/uuid", uuid},
 	{"sys/kernel/tainted", constant("0")},
 	{"sys/kernel/version", constant(abi.KernelVersion)},
@@ -68,6 +67,8 @@ var chipFiles = []fixedFile{
 	{"sys/vm/mmap_min_addr", number(vm.Bottom)},
 	{"sys/vm/overcommit_memory", constant("1")},
 }
+
+var bootID = fixedFile{"sys/kernel/random/boot_id", text(func(n *node.Node, _ int) string { return uuidText(n.Config.BootID) })}
 
 const overflowID = "65534"
 

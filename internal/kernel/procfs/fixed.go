@@ -17,8 +17,9 @@ import (
 )
 
 func init() {
-	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, usageFiles, networkFiles, sysvFiles, settingFiles()), nil)})
-	fs.Provide(fs.Sys, newFixed(slices.Concat(cpuFiles, nodeUsageFiles, interfaceFiles(), deviceFolders), cpuLinks))
+	varying := unrepeatable("/proc/", slices.Concat(usageFiles, networkFiles, sysvTables, []fixedFile{bootID})...)
+	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, varying, networkLimits, sysvLimits, settingFiles()), nil)})
+	fs.Provide(fs.Sys, newFixed(slices.Concat(cpuFiles, unrepeatable("/sys/", nodeUsageFiles...), interfaceFiles(), deviceFolders), cpuLinks))
 }
 
 // A reader makes a file's text, in steps. cpu is the number that stood for the "#" in its path.

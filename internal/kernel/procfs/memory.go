@@ -37,7 +37,8 @@ func listMappings(t *node.Task, q *fs.Query, d *proc.Description, describe func(
 	for i, m := range mappings {
 		if m.Source != nil {
 			m.Source = new(*m.Source)
-			m.Source.Path = found.paths[i]
+			reader := readerOf(t, q)
+			m.Source.Path, m.Source.Device, m.Source.Inode = found.paths[i], reader.ShowDevice(m.Source.Device), reader.ShowInode(m.Source.Inode)
 		}
 		if m.ShownStart < m.End {
 			b.WriteString(describe(d, &m))

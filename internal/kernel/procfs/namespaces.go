@@ -99,6 +99,7 @@ func mounts(line func(m fs.Mounted) string) processText {
 		var b strings.Builder
 		for _, m := range list {
 			m.Root, m.Path, m.Source = mountEscapes.Replace(m.Root), mountEscapes.Replace(m.Path), mountEscapes.Replace(m.Source)
+			m.Device = readerOf(t, q).ShowDevice(m.Device)
 			b.WriteString(line(m))
 		}
 		return b.String(), err

@@ -40,7 +40,9 @@ var networkFiles = []fixedFile{
 	{"net/raw6", constant(ipv6Heading + udpColumns)},
 	{"net/arp", constant("IP address       HW type     Flags       HW address            Mask     Device")},
 	{"net/route", constant("Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT")},
+}
 
+var networkLimits = []fixedFile{
 	{"sys/net/core/somaxconn", number(socket.MaxBacklog)},
 	{"sys/net/core/rmem_default", number(socket.BufferSize)},
 	{"sys/net/core/rmem_max", number(socket.BufferSize)},
@@ -79,6 +81,7 @@ func interfaceFiles() []fixedFile {
 // fromTraffic is for /sys, which shows the chip's own network to all.
 func fromTraffic(text func(socket.Traffic) string) reader {
 	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
+		readerOf(t, q).NoteReading("the counts of the network's traffic")
 		traffic, err := socket.TotalTraffic(t, &q.Round, 0)
 		return text(traffic), err
 	}
@@ -88,7 +91,7 @@ func fromSockets(text func([]socket.Listed) string) reader {
 	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
 		all, err := socket.List(t, &q.Round, readersNetwork(q))
 		for i := range all {
-			all[i].UID = q.Credentials.Users().Show(cred.UserIDs, all[i].UID)
+			all[i].UID, all[i].Inode = q.Credentials.Users().Show(cred.UserIDs, all[i].UID), readerOf(t, q).ShowInode(all[i].Inode)
 		}
 		return text(all), err
 	}

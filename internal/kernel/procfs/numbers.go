@@ -11,7 +11,22 @@ import (
 	"rookery/internal/kernel/proc"
 )
 
-// A mount of /proc names processes by the numbers of one PID namespace, and has only those that are in that. All of these may return ErrWait.
+// What /proc shows depends on who looks. A mount names processes by the numbers of one PID namespace, and has only those that are in
+// that. Whatever translates a pid may return ErrWait.
+
+// readerOf is the process that asks, or nil unless that is on this kernel, as one with a seed always is.
+func readerOf(t *node.Task, q *fs.Query) *proc.Process { return proc.Of(t.Node).Process(q.PID) }
+
+// unrepeatable marks files in a folder whose texts no seed fixes.
+func unrepeatable(folder string, files ...fixedFile) (marked []fixedFile) {
+	for _, f := range files {
+		marked = append(marked, fixedFile{f.path, func(t *node.Task, q *fs.Query, cpu int) (string, error) {
+			readerOf(t, q).NoteReading(folder + f.path)
+			return f.read(t, q, cpu)
+		}})
+	}
+	return marked
+}
 
 // show replaces pids by their numbers, or by 0.
 func show(t *node.Task, q *fs.Query, pids ...*proc.PID) error {

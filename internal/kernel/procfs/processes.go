@@ -84,31 +84,33 @@ var kinds = [...]struct {
 	private, ownerOnly, jobOnly bool
 	// ofMounts says that poll tells when it changes.
 	ofMounts bool
-	write    func(t *node.Task, q *fs.Query, f processFile, text string) error
+	// varies says that no seed fixes its text.
+	varies bool
+	write  func(t *node.Task, q *fs.Query, f processFile, text string) error
 }{
-	descriptors: {name: "fd", ownerOnly: true, jobOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, private: true, jobOnly: true},
+	descriptors: {name: "fd", ownerOnly: true, jobOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, varies: true, private: true, jobOnly: true},
 	threads: {name: "task"}, cwd: {name: "cwd", jobOnly: true}, exe: {name: "exe"}, root: {name: "root", jobOnly: true},
 	namespaces: {name: "ns", jobOnly: true},
 	childList:  {name: "children", text: children},
 	{name: "comm", text: comm, write: nameThread},
 	{name: "io", text: transfers, private: true, ownerOnly: true},
 	{name: "personality", text: personality, private: true, ownerOnly: true},
-	{name: "stat", text: stat},
-	{name: "status", text: status},
+	{name: "stat", text: stat, varies: true},
+	{name: "status", text: status, varies: true},
 	mem: {name: "mem", private: true, ownerOnly: true, jobOnly: true},
 	{name: "cgroup", text: described(func(*proc.Description) string { return "" })}, // no hierarchy is mounted
 	{name: "cmdline", text: cmdline},
 	{name: "environ", text: environ, private: true, ownerOnly: true, jobOnly: true},
-	{name: "oom_score", text: oomScore},
+	{name: "oom_score", text: oomScore, varies: true},
 	{name: "oom_score_adj", text: described(oomAdjust), write: setOOMAdjust},
 	{name: "maps", text: maps, private: true},
-	{name: "mountinfo", text: mounts(mountinfoLine), ofMounts: true},
+	{name: "mountinfo", text: mounts(mountinfoLine), ofMounts: true, varies: true},
 	{name: "mounts", text: mounts(mountsLine), ofMounts: true},
-	{name: "statm", text: statm},
+	{name: "statm", text: statm, varies: true},
 	{name: "auxv", text: described(auxv), private: true, ownerOnly: true},
 	{name: "limits", text: described(limits)},
-	{name: "smaps", text: smaps, private: true},
-	{name: "smaps_rollup", text: smapsRollup, private: true},
+	{name: "smaps", text: smaps, varies: true, private: true},
+	{name: "smaps_rollup", text: smapsRollup, varies: true, private: true},
 	{name: "uid_map", text: idMap(cred.UserIDs), write: writeIDMap(cred.UserIDs)},
 	{name: "gid_map", text: idMap(cred.GroupIDs), write: writeIDMap(cred.GroupIDs)},
 	{name: "setgroups", text: ofUsers(setgroups), write: writeSetgroups},
@@ -370,6 +372,9 @@ func (p processes) Read(t *node.Task, q *fs.Query, file uint64) ([]byte, error) 
 	d, err := proc.DescribeFully(t, &q.Asks[0], f.pid)
 	if err != nil {
 		return nil, err
+	}
+	if kinds[f.kind].varies {
+		readerOf(t, q).NoteReading("/proc/PID/" + kinds[f.kind].name)
 	}
 	s, err := kinds[f.kind].text(t, q, &d, f)
 	return []byte(s), err

@@ -10,8 +10,8 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// sysvFiles list the objects of System V IPC, in Linux's columns, and give its limits.
-var sysvFiles = []fixedFile{
+// sysvTables list the objects of System V IPC, in Linux's columns.
+var sysvTables = []fixedFile{
 	{"sysvipc/msg", ipcTable(sysv.Queue, queueRow,
 		"       key      msqid perms      cbytes       qnum lspid lrpid   uid   gid  cuid  cgid      stime      rtime      ctime")},
 	{"sysvipc/sem", ipcTable(sysv.Set, setRow,
@@ -19,6 +19,9 @@ var sysvFiles = []fixedFile{
 	{"sysvipc/shm", ipcTable(sysv.Segment, segmentRow,
 		"       key      shmid perms                  size  cpid  lpid nattch   uid   gid  cuid  cgid      atime      dtime      ctime"+
 			"                   rss                  swap")},
+}
+
+var sysvLimits = []fixedFile{
 	{"sys/kernel/shm_rmid_forced", constant("0")},
 	{"sys/kernel/shmall", constant(fmt.Sprint(abi.SHMALL))},
 }

@@ -240,6 +240,9 @@ func sysReadlinkat(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if p.IsInProc() {
+		text = c.Thread.Process.ShowLink(text)
+	}
 	text = text[:min(len(text), c.Int(3))]
 	c.Mem.Write(c.Args[2], []byte(text))
 	return uint64(len(text)), nil
@@ -271,7 +274,7 @@ func sysGetdents(c *Call) (uint64, error) {
 		if len(records) == 0 {
 			return 0, err
 		}
-		c.Mem.Write(c.Args[1], records)
+		c.Mem.Write(c.Args[1], c.Thread.Process.ShowRecords(records))
 		s.begin(len(records), s.hold)
 		s.undo = fs.Undo(records)
 	}

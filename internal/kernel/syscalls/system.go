@@ -58,6 +58,7 @@ func sysSysinfo(c *Call) (uint64, error) {
 	}
 	chip, err := poll.Step(c.Task)
 	if err == nil {
+		c.Thread.Process.NoteReading("the load and the free memory")
 		storeSysinfo(c, chip)
 	}
 	return 0, err

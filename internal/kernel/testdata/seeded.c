@@ -1,6 +1,7 @@
 /* Programs with races, and one without. Each that has a bug exits with 3 if that has shown. usage: seeded MODE ROUNDS */
 #include "../../../guest/base.h"
 
+#include <dirent.h>
 #include <poll.h>
 #include <sys/auxv.h>
 #include <sys/epoll.h>
@@ -191,11 +192,33 @@ static int await_signal(void) {
     return 0;
 }
 
+/* Prints all that a chip numbers as it goes, and checks that the ways to a number agree. */
+static int print_numbers(void) {
+    char folder[64], link[64] = "", want[64];
+    struct stat file, end;
+    int ends[2];
+    sprintf(folder, "/tmp/%d", getpid());
+    if (mkdir(folder, 0700) || chdir(folder) || fstat(creat("file", 0600), &file) || pipe(ends) || fstat(ends[0], &end)) return 2;
+    DIR *listing = opendir(".");
+    for (struct dirent *e; (e = readdir(listing));)
+        if (!strcmp(e->d_name, "file") && e->d_ino != file.st_ino) return 4;
+    sprintf(want, "/proc/%d/fd/%d", getpid(), ends[0]);
+    if (readlink(want, link, sizeof link - 1) < 0 || (sprintf(want, "pipe:[%lu]", end.st_ino), strcmp(link, want))) return 5;
+    if (unlink("file") || rmdir(folder) || stat("/job", &end) || getppid() != 1 || getsid(0) != getpid()) return 6;
+    pid_t child = fork();
+    if (!child) raise(SIGTERM);
+    printf("%d %d %d %lu %s %lu %lu\n", getpid(), child, wait(NULL), file.st_ino, link, end.st_dev, end.st_ino);
+    return 0;
+}
+
+static int read_load(void) { return read(open("/proc/loadavg", O_RDONLY), &(char){0}, 1) != 1; }
+
 int main(int, char **argv) {
     static const struct { const char *name; void (*body)(int); int (*whole)(void); } modes[] = {
         {"increment", increment, race}, {"yield", increment_and_yield, race}, {"lock", test_then_set, race}, {"peterson", peterson, race},
         {"fenced", fenced_peterson, race}, {"sound", sound, race}, {"processes", NULL, race_of_processes}, {"medley", NULL, medley},
         {"failing", NULL, failing_medley}, {"input", NULL, await_input}, {"signal", NULL, await_signal},
+        {"numbers", NULL, print_numbers}, {"load", NULL, read_load},
     };
     rounds = atol(argv[2]);
     for (size_t i = 0; i < sizeof modes / sizeof *modes; i++)

@@ -1,0 +1,100 @@
+package proc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/namespace"
+)
+
+// The chip's pids, inodes and devices depend on what else it has run, and a program that prints or hashes one takes longer for some than
+// for others. So a job that has a director is given numbers of its own.
+
+// isolate puts a job's first process, which is being made, in a PID namespace that shares the chip's Init. It returns the process's number.
+//
+// That comes from the seed and the command, since jobs that run side by side may name files in /tmp by their pids.
+func (p *Process) isolate(a *Attributes, program *Program) PID {
+	const least, choices = 1_000_000, 3_000_000
+	n, hash := p.table.node, fnv.New64a()
+	hash.Write(binary.LittleEndian.AppendUint64(nil, program.Chaos.Seed))
+	for _, word := range a.Command.Argv {
+		hash.Write([]byte(path.Base(word) + "\x00"))
+	}
+	number := least + PID(hash.Sum64()%choices)
+	held := namespace.NewJobsPIDs(n, a.FS.Job.Name(), Init, p.PID, number)
+	a.Credentials, a.FS.PIDs = a.Credentials.In(cred.PIDKind, held.Namespace).OfChild(), held.ID
+	p.directories.namespaces = &namespaceHolds{cred.PIDKind: held.Ticket}
+	p.table.numbered[p.PID] = &numbered{in: held.PIDs, hold: held.Ticket.Copy()}
+	return number
+}
+
+// labels number things from 1, in the order in which a job first meets them.
+type labels map[uint64]uint64
+
+// mostLabels bounds the memory that they take.
+const mostLabels = 1 << 18
+
+func (d *director) label(l labels, real uint64) uint64 {
+	if l[real] == 0 && len(l) < mostLabels {
+		l[real] = uint64(len(l) + 1)
+	} else if l[real] == 0 {
+		d.remark("it has met more than %d files", mostLabels)
+		return mostLabels + real
+	}
+	return l[real]
+}
+
+// ShowInode returns the number that the process is to see for one. The process may be nil.
+func (p *Process) ShowInode(inode uint64) uint64 {
+	if p == nil || p.director == nil || inode == 0 {
+		return inode
+	}
+	return 1 + p.director.label(p.director.inodes, inode)
+}
+
+// ShowDevice is the same for a file system. Those whose major number is 0 are the same on every chip.
+func (p *Process) ShowDevice(device uint64) uint64 {
+	if major, _ := abi.SplitDevice(device); p == nil || p.director == nil || major == 0 {
+		return device
+	}
+	return abi.Device(1, uint32(p.director.label(p.director.devices, device)))
+}
+
+// ShowRecords applies ShowInode to the records of getdents.
+func (p *Process) ShowRecords(records []byte) []byte {
+	if p.director == nil {
+		return records
+	}
+	records = slices.Clone(records)
+	for rest := records; len(rest) > 0; rest = rest[le.Uint16(rest[16:]):] {
+		le.PutUint64(rest, p.ShowInode(le.Uint64(rest)))
+	}
+	return records
+}
+
+// ShowLink applies it to the target of a link of /proc's, such as "pipe:[12]".
+func (p *Process) ShowLink(target string) string {
+	if p.director == nil {
+		return target
+	}
+	kind, digits, _ := strings.Cut(target, ":[")
+	inode, err := strconv.ParseUint(strings.TrimSuffix(digits, "]"), 10, 64)
+	if err != nil || strings.Contains(kind, "/") {
+		return target
+	}
+	return fmt.Sprintf("%s:[%d]", kind, p.ShowInode(inode))
+}
+
+// NoteReading is for something that the process is told, and that no seed fixes. The process may be nil.
+func (p *Process) NoteReading(what string) {
+	if p != nil && p.director != nil {
+		p.director.remark("it has read %s, which depends on what else the chip does", what)
+	}
+}
