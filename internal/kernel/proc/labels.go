@@ -31,7 +31,7 @@ func (p *Process) isolate(a *Attributes, program *Program) PID {
 	held := namespace.NewJobsPIDs(n, a.FS.Job.Name(), Init, p.PID, number)
 	a.Credentials, a.FS.PIDs = a.Credentials.In(cred.PIDKind, held.Namespace).OfChild(), held.ID
 	p.directories.namespaces = &namespaceHolds{cred.PIDKind: held.Ticket}
-	p.table.numbered[p.PID] = &numbered{in: held.PIDs, hold: held.Ticket.Copy()}
+	p.table.numbered[p.PID] = &numbered{in: held.PIDs, hold: p.directories.namespaces[cred.PIDKind].Copy()}
 	return number
 }
 
