@@ -69,6 +69,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [one-gateway.md](one-gateway.md): why 16 hosts give so few more builds than 4, three changes that did not help, and a design.
 - [waves.md](waves.md): why builds on 16 hosts went in waves.
 - [draining.md](draining.md): where new jobs wait during an upgrade.
+- [rolling-upgrades.md](rolling-upgrades.md): which builds share a chip, and how a host changes its program while jobs run.
 - [trips-on-real-machines.md](trips-on-real-machines.md): how much of a trip is the network, on five machines.
 - [syncs-beside-the-loop.md](syncs-beside-the-loop.md): keepers' overlapping syncs, and fans after the loss of a host.
 - [provisional-entries.md](provisional-entries.md): a commit rule that would halve the trip: modelled, and not built.
@@ -134,6 +135,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [tops-without-a-shard.md](tops-without-a-shard.md): a true `stat` of `/tmp` beside a blocked shard.
 - [ptrace.md](ptrace.md): tracing across kernels, the layout of addresses, and `rseq`.
 - [guest-mounts.md](guest-mounts.md): mounts and namespaces for guests, free for a job that has none.
+- [pid-namespaces.md](pid-namespaces.md): numbers that are translated only at the guest's edge, and a seed's own pids and inodes.
 - [the-queue.md](the-queue.md): jobs that wait for cores and memory, and going on without a blocked kernel.
 - [habits.md](habits.md): asking together for the pages that a thread regains in every round.
 - [rounds.md](rounds.md): rounds, barriers and pipelines of threads, and what is left of linkers' overhead.
@@ -187,6 +189,8 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [modelled-cores.md](modelled-cores.md): cycles come from samples that fit any core; the errors against two boards and gem5.
 - [modelled-fabric.md](modelled-fabric.md): each call's real messages are played on a network; barriers; the critical path.
 - [records.md](records.md): a record is what the client was told, and what playing one costs.
+- [blind-boards.md](blind-boards.md): a blind trial of those cores on two more boards, which met the error and missed the winners.
+- [custom-instructions.md](custom-instructions.md): an instruction of the designer's is a pure function on a core of its own.
 - [a-million-files.md](a-million-files.md): the export's proxy goes to the files.
 
 ## Knowing that it works
