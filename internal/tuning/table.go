@@ -60,6 +60,7 @@ const (
 	LoopsFollowTurns // manners.go: such a loop goes to its turn's core
 	NicerLoops       // manners.go: a paced instance gives way to the keepers
 	Slack            // slack.go: a paced kernel lets its timers and mail gather
+	LongSlack        // slack.go: for longer, while it is seldom hurried
 	Hurrying         // slack.go: urgent mail ends that
 	Gaps             // pace.go: a kernel that hears from many sides leaves a gap between its windows
 	QuietChores      // replica/tracker.go: a paced kernel's second backup is sent its entries as mail
@@ -123,6 +124,7 @@ var names = [count]string{
 	LoopsFollowTurns: "loops-follow-turns",
 	NicerLoops:       "nicer-loops",
 	Slack:            "slack",
+	LongSlack:        "long-slack",
 	Hurrying:         "hurrying",
 	Gaps:             "gaps",
 	QuietChores:      "quiet-chores",

@@ -16,6 +16,10 @@ const (
 	leastSlack, mostSlack = 6 * millisecond, 13 * millisecond
 	easyBusy, fullyBusy   = 0.35, 0.85
 	crowdedLateness       = millisecond
+	// On such a host it grows further, up to longSlack, while few of the kernel's windows are hurried. Once many are, its threads
+	// cannot keep up, and more slack would only lengthen their waits.
+	longSlack               = 20 * millisecond
+	fewHurried, manyHurried = 0.3, 0.6
 	// A hurried kernel's slack grows from none to hurriedSlack, as its timers become twice as late as that. Until then it would
 	// save few windows, and slow every call of a linker or a script.
 	hurriedSlack = 2 * millisecond
@@ -74,6 +78,8 @@ type Slack struct {
 	Paced bool
 	// hurriedUntil is how long it is hurried, unless a window with inputs comes first.
 	hurriedUntil int64
+	// hurriedPart is the part of its latest windows that were hurried, or had no slack.
+	hurriedPart float64
 }
 
 // Hurry says that urgent mail has come.
@@ -90,6 +96,12 @@ func (s *Slack) Proposed(now int64, hasInputs bool) {
 	} else if s.Paced && s.Switches.On(tuning.Slack) {
 		s.Switches.Count(tuning.Slack)
 	}
+	const memory = 32 // windows
+	if s.hurriedPart -= s.hurriedPart / memory; !s.Paced || now < s.hurriedUntil {
+		s.hurriedPart += 1.0 / memory
+	} else if s.usual() > mostSlack {
+		s.Switches.Count(tuning.LongSlack)
+	}
 	if hasInputs {
 		s.hurriedUntil = 0
 	}
@@ -97,7 +109,11 @@ func (s *Slack) Proposed(now int64, hasInputs bool) {
 
 // usual is the slack of a kernel that nobody waits for.
 func (s *Slack) usual() int64 {
-	return leastSlack + int64(s.Load.shortage()*float64(mostSlack-leastSlack))
+	most := float64(mostSlack)
+	if !s.Load.ManyHosts && s.Switches.On(tuning.LongSlack) {
+		most += (1 - between(s.hurriedPart, fewHurried, manyHurried)) * float64(longSlack-mostSlack)
+	}
+	return leastSlack + int64(s.Load.shortage()*(most-float64(leastSlack)))
 }
 
 // hurried is the slack of a kernel that somebody waits for.

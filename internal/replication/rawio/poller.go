@@ -47,9 +47,9 @@ type Poller struct {
 }
 
 const (
-	// A loop that wakes more often than every briskPause sleeps in raw calls, of at most longestRaw.
-	briskPause = int64(20 * time.Millisecond)
-	longestRaw = int64(32 * time.Millisecond)
+	// A loop that wakes more often than every briskPause sleeps in raw calls, of at most longestRaw. That must take in any slack.
+	briskPause = int64(30 * time.Millisecond)
+	longestRaw = int64(48 * time.Millisecond)
 	// monitorPeriod is a little more than the longest that the runtime's monitor sleeps while it is awake.
 	monitorPeriod = int64(12 * time.Millisecond)
 	// oldestMail bounds how long mail is left unread by a loop that is awake anyway.
