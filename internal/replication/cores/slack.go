@@ -16,10 +16,6 @@ const (
 	leastSlack, mostSlack = 6 * millisecond, 13 * millisecond
 	easyBusy, fullyBusy   = 0.35, 0.85
 	crowdedLateness       = millisecond
-	// On such a host it grows further, up to longSlack, while few of the kernel's windows are hurried. Once many are, its threads
-	// cannot keep up, and more slack would only lengthen their waits.
-	longSlack               = 20 * millisecond
-	fewHurried, manyHurried = 0.3, 0.6
 	// A hurried kernel's slack grows from none to hurriedSlack, as its timers become twice as late as that. Until then it would
 	// save few windows, and slow every call of a linker or a script.
 	hurriedSlack = 2 * millisecond
@@ -69,6 +65,13 @@ func (l *Load) NoteTimer(late int64) {
 func (l *Load) shortage() float64 {
 	return max(between(l.Busy, easyBusy, fullyBusy), between(l.Lateness, 0, crowdedLateness))
 }
+
+// The most slack grows from mostSlack to longSlack while few of a kernel's windows are hurried. Once many are, its threads
+// cannot keep up, and more slack would only lengthen their waits.
+const (
+	longSlack               = 20 * millisecond
+	fewHurried, manyHurried = 0.3, 0.6
+)
 
 // A Slack is the time that a kernel lets pass between windows, though it has something to apply.
 type Slack struct {
