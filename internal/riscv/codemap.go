@@ -184,15 +184,28 @@ func (s *space) entry(pc uint64) (uintptr, miss) {
 	if jump := &s.state.Jumps[jumpIndex(pc, s.state.Convention)]; jump.Guest == pc {
 		return jump.Host, miss{}
 	}
+	if jump := &s.state.Jumps[secondJumpIndex(pc, s.state.Convention)]; jump.Guest == pc && jump.Host != 0 {
+		return jump.Host, miss{}
+	}
 	code, why := s.findEntry(pc)
 	if code != 0 {
-		index := jumpIndex(pc, s.state.Convention)
-		if s.state.Jumps[index].Host == 0 {
-			s.filledJumps = append(s.filledJumps, index)
+		convention := s.state.Convention
+		if displaced := s.setJump(jumpIndex(pc, convention), Jump{pc, code}); displaced.Host != 0 {
+			s.setJump(secondJumpIndex(displaced.Guest, convention), displaced)
 		}
-		s.state.Jumps[index] = Jump{pc, code}
 	}
 	return code, why
+}
+
+func (s *space) setJump(index uint16, jump Jump) (displaced Jump) {
+	if displaced, s.state.Jumps[index] = s.state.Jumps[index], jump; displaced.Host == 0 {
+		s.filledJumps = append(s.filledJumps, index)
+	}
+	return displaced
+}
+
+func secondJumpIndex(pc uint64, convention int) uint16 {
+	return jumpIndex(pc+pc>>SecondWayShift, Conventions+convention)
 }
 
 func jumpIndex(pc uint64, convention int) uint16 {

@@ -78,8 +78,9 @@ type Halfwords [PageSize / 2 / 32]uint32
 
 // The sizes of the tables in a State.
 const (
-	Slots         = 512
-	JumpCacheSize = 1 << 14
+	Slots          = 512
+	JumpCacheSize  = 1 << 14
+	SecondWayShift = 14
 	// Conventions is in how many ways an engine may keep the guest's registers in the host's.
 	Conventions = 2
 	// MaxSlice is the most that generated code is given in Left. Go cannot preempt it, so this bounds
@@ -117,8 +118,9 @@ type State struct {
 	Registers
 	TLB TLB
 
-	// Jumps has a part for each convention, which is indexed by the guest address halved.
-	Jumps [Conventions * JumpCacheSize]Jump
+	// Jumps has two ways, each with a part for each convention. The first is indexed by the guest address halved. An entry that is
+	// displaced from there goes to the second, which is indexed by that plus the address shifted by SecondWayShift.
+	Jumps [2 * Conventions * JumpCacheSize]Jump
 	// Calls is the host's stack while generated code runs, with room for a trampoline. It only predicts
 	// returns: any part of it may be dropped at any time.
 	Calls [8 + MaxSlice + keptCalls]Call

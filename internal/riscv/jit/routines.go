@@ -14,7 +14,7 @@ type routines struct {
 	ecall      int // leaves after an ECALL; rax is the guest's pc
 	stopOrJump int // stop if the flags say that leftReg is used up, and otherwise jump
 	jump       int // goes to the guest address in rax
-	miss       int // leaves for want of an entry; rax is the guest's pc
+	miss       int // follows a lookUp that has missed, and leaves if the second way has no entry either
 	ret        int // the guest's return
 	// translate turns the guest address in rax into the host's, or leaves from the place in ecx. It is indexed
 	// by whether the access writes, and by the logarithm of its size.
@@ -80,13 +80,16 @@ func (a *assembler) writeRoutines(src *source, convention int) (r routines) {
 	a.immediate(and, wide, direct(rax), -2)
 	leaveWith(riscv.ExitStop)
 
-	r.miss = len(a.code)
+	noEntry := len(a.code)
 	a.immediate(and, wide, direct(rax), -2)
 	leaveWith(riscv.ExitJump)
 
+	r.miss = len(a.code)
+	a.secondWay(convention, noEntry)
+
 	r.jump = len(a.code)
 	a.op(test, leftReg, direct(leftReg)) // bounds what runs in one entry by the size of a unit
-	a.jumpBack(notGreater, r.miss)
+	a.jumpBack(notGreater, noEntry)
 
 	r.stopOrJump = len(a.code)
 	a.jumpBack(notGreater, r.stop)
@@ -150,8 +153,25 @@ func (a *assembler) address(r reg, src *source, offset int64) {
 
 // lookUp looks for the guest address in rax in State.Jumps. It returns the jump taken on a miss, and where the code is otherwise.
 func (a *assembler) lookUp(convention int) (miss int, found operand) {
-	jump := element(jumpsField).plus(int32(convention * riscv.JumpCacheSize * int(unsafe.Sizeof(riscv.Jump{}))))
 	a.op(load, rcx, direct(rax))
+	return a.lookUpIn(convention)
+}
+
+// secondWay goes to the guest address in rax if the second way of State.Jumps has it. An empty entry there would match 0.
+func (a *assembler) secondWay(convention, noEntry int) {
+	a.op(test|wide, rax, direct(rax))
+	a.jumpBack(equal, noEntry)
+	a.op(load, rcx, direct(rax))
+	a.shift(shr, 0, direct(rcx), riscv.SecondWayShift)
+	a.op(add.from(), rcx, direct(rax))
+	miss, found := a.lookUpIn(riscv.Conventions + convention)
+	patch(a.code, miss, noEntry)
+	a.op(indirect, jumpTo, found)
+}
+
+// lookUpIn is lookUp in one part of State.Jumps, which rcx indexes.
+func (a *assembler) lookUpIn(part int) (miss int, found operand) {
+	jump := element(jumpsField).plus(int32(part * riscv.JumpCacheSize * int(unsafe.Sizeof(riscv.Jump{}))))
 	a.immediate(and, 0, direct(rcx), 2*(riscv.JumpCacheSize-1))
 	a.op(cmp.from()|wide, rax, jump)
 	miss = a.jump(notEqual)
