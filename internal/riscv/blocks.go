@@ -44,6 +44,7 @@ type Layout struct {
 	blocks   map[uint64]*block
 	inBlocks int // the frames that it has there
 	ofFile   bool
+	large    bool // see legacy.go
 }
 
 // NewLayout is for a file that is known to be large.
@@ -68,8 +69,9 @@ var allPages = pageSet(slices.Repeat([]uint64{math.MaxUint64}, len(pageSet{})))
 type blockPool struct {
 	blocks            []*block // by the number of the first frame over blockPages, or nil
 	spare             []*block
-	refusals          int // see restAfterRefusal
-	taken, peak, idle int // pages
+	bequeathed        map[uint64]*block // by their addresses over blockSize
+	refusals          int               // see restAfterRefusal
+	taken, peak, idle int               // pages
 	// ready gets the blocks that are being made huge ahead, and ordered counts those until they are taken from it.
 	ready   chan readyBlock
 	ordered int
@@ -96,7 +98,7 @@ func (l *Layout) block(at uint64) *block {
 
 // addBlock takes a block that is huge already, if that is wanted and there is one.
 func (l *Layout) addBlock(at uint64, huge bool) (b *block) {
-	if huge {
+	if b = l.inheritBlock(at); b == nil && huge {
 		b = l.pool.takeReady()
 	}
 	if b == nil {
@@ -121,17 +123,22 @@ func (p *framePool) spareBlock() *block {
 	if last := len(p.spare) - 1; last >= 0 {
 		b := p.spare[last]
 		p.spare = p.spare[:last]
-		if p.mayOverflow(b.first) {
-			p.idle -= b.backed.count()
-			*b = block{first: b.first}
-		}
-		return b
+		return p.reuse(b)
 	}
 	p.endBlock()
 	p.beginBlock()
 	b := &block{first: p.touched}
 	p.blocks = append(append(p.blocks, make([]*block, p.touched/blockPages-len(p.blocks))...), b)
 	p.touched += blockPages
+	return b
+}
+
+// reuse goes before an empty block is given to a layout.
+func (p *framePool) reuse(b *block) *block {
+	if p.mayOverflow(b.first) {
+		p.idle -= b.backed.count()
+		*b = block{first: b.first}
+	}
 	return b
 }
 
@@ -144,7 +151,7 @@ func (p *blockPool) blockOf(f *Frame) *block {
 }
 
 func (p *framePool) takeFrom(b *block, i int) (used bool) {
-	if b.count == filling && p.affordsHuge(b.layout) {
+	if b.isFilling() && p.affordsHuge(b.layout) {
 		p.makeHuge(b)
 	}
 	if !b.backed.has(i) {
@@ -197,9 +204,12 @@ func (p *framePool) giveBack(b *block, i int) {
 	b.layout.inBlocks--
 	if b.count--; b.count == 0 {
 		delete(b.layout.blocks, b.at)
-		b.layout, p.spare = nil, append(p.spare, b)
-		if b.huge {
-			p.dropHuge(b)
+		kept := p.bequeath(b)
+		if b.layout = nil; kept {
+			return
+		}
+		if p.spare = append(p.spare, b); b.huge {
+			p.wipe(b)
 			p.keepReady(p.worthOrdering() * 2)
 		}
 	}

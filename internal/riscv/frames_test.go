@@ -2,6 +2,7 @@ package riscv
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -130,5 +131,49 @@ func TestBlocksThatAreMadeAheadAreZeroAndGoBackToTheHost(t *testing.T) {
 		if err := unix.Fstat(c.frames.file, &info); err != nil || mostOrdered == 0 || info.Blocks*512 > blockSize {
 			t.Errorf("round %d: %d blocks were made ahead, and the host still backs %d bytes: %v", round, mostOrdered, info.Blocks*512, err)
 		}
+	}
+}
+
+func TestALargeProgramLeavesItsBlocksToTheNextUntilTheyLapse(t *testing.T) {
+	c := NewCore(0, nil)
+	defer c.Close()
+	c.frames.wantsFile = true
+	backed := func() int {
+		var info unix.Stat_t
+		if err := unix.Fstat(c.frames.file, &info); err != nil {
+			t.Fatal(err)
+		}
+		return int(info.Blocks * 512 / blockSize)
+	}
+	run := func(blocks int, backwards bool) (numbers []uint32) {
+		v, frames := c.NewView(nil), make([]Frame, blocks*blockPages)
+		v.SetLarge()
+		for n := range frames {
+			i := n
+			if backwards {
+				i = len(frames) - 1 - n
+			}
+			if v.Alloc(&frames[i], uint64(i)*PageSize, true); *frames[i].Bytes != [PageSize]byte{} {
+				t.Fatalf("page %d has the last program's bytes", i)
+			}
+			frames[i].Bytes[i%PageSize] = 1
+		}
+		v.End()
+		for i := range frames {
+			numbers = append(numbers, frames[i].number)
+			c.Free(&frames[i])
+		}
+		return numbers
+	}
+	if first := run(4, false); backed() != 4 || !slices.Equal(first, run(4, true)) {
+		t.Errorf("of 4 blocks the host backs %d, or the next program got others", backed())
+	}
+	if run(2*mostBequeathed, false); len(c.frames.bequeathed) != mostBequeathed {
+		t.Errorf("%d blocks were kept", len(c.frames.bequeathed))
+	}
+	before := backed()
+	c.runs += legacyRuns
+	if c.attach(c.NewView(nil)); before-backed() != mostBequeathed {
+		t.Errorf("the host backed %d blocks, and %d once the legacy had lapsed", before, backed())
 	}
 }

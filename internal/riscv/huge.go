@@ -30,8 +30,16 @@ func (l *Layout) Expect(addr uint64) {
 	}
 }
 
+// isFilling is asked before each page is taken. A large program is given so many pages at once that a few such times prove nothing.
+func (b *block) isFilling() bool {
+	if b.layout.large {
+		return b.count > 2*filling && b.count%filling == 0
+	}
+	return b.count == filling
+}
+
 func (p *framePool) affordsHuge(l *Layout) bool {
-	return l.inBlocks >= leastForHuge && p.idle <= hugeSlack+p.taken/4
+	return l.large && len(l.blocks) <= mostBequeathed || l.inBlocks >= leastForHuge && p.idle <= hugeSlack+p.taken/4
 }
 
 // makeHuge leaves b as it is if the host refuses.
@@ -67,11 +75,11 @@ func (p *framePool) collapsed(b *block, ok bool) {
 	b.huge, b.backed = true, allPages
 }
 
-// dropHuge gives an empty block back to the host. That zeroes the next one as cheaply as the core could wipe this, and
+// wipe gives an empty block back to the host. That zeroes the next huge one as cheaply as the core could clear this, and
 // meanwhile other kernels can have the memory.
-func (p *framePool) dropHuge(b *block) {
+func (p *framePool) wipe(b *block) {
 	p.discard(b.first, blockPages)
-	p.idle -= blockPages
+	p.idle -= b.backed.count()
 	*b = block{first: b.first}
 }
 

@@ -57,7 +57,7 @@ func (p *framePool) keepReady(most int) {
 	for p.ordered > most {
 		b := p.receive(<-p.ready)
 		if p.spare = append(p.spare, b); b.huge {
-			p.dropHuge(b)
+			p.wipe(b)
 		}
 	}
 }

@@ -59,9 +59,14 @@ func (v *View) Protect(start, end uint64) {
 func (v *View) Close() {
 	if s := v.space; s != nil {
 		s.closeWindow()
-		s.windowing, s.copying = windowing{}, copying{}
-		s.view, s.lastRun, v.space = nil, 0, nil
+		v.leaveSpace(windowing{})
 	}
+}
+
+func (v *View) leaveSpace(left windowing) {
+	s := v.space
+	s.windowing, s.copying = left, copying{}
+	s.view, s.lastRun, v.space = nil, 0, nil
 }
 
 // FlushAll forgets every page of every view. Each finds that out when it next runs.
@@ -105,7 +110,11 @@ type space struct {
 
 // attach lends v a space.
 func (c *Core) attach(v *View) *space {
-	s := c.spaceToShare(v)
+	c.lapseLegacy()
+	s := c.inherit(v)
+	if s == nil {
+		s = c.spaceToShare(v)
+	}
 	if s == nil {
 		s = c.idlestSpace()
 		s.keepTextsOf(v.memory)
@@ -131,7 +140,7 @@ func (c *Core) attach(v *View) *space {
 // last that was lent, or each program that started among small views would leave one of them behind in a space of its own.
 func (c *Core) spaceToShare(v *View) *space {
 	suits := func(s *space) bool {
-		return (s.isLight() || s.view == nil && s.wear <= maxWear) && (v.left.hasTextsOf(s) || s.hasOnlyTextsOf(v.memory))
+		return (s.isLight() || s.view == nil && s.window == nil && s.wear <= maxWear) && (v.left.hasTextsOf(s) || s.hasOnlyTextsOf(v.memory))
 	}
 	if len(c.spaces) < fewSpaces {
 		return nil
@@ -154,7 +163,7 @@ func (s *space) isLight() bool {
 // idlestSpace returns a spare space, or a new one, or the one that has waited longest for its worth, without a view.
 func (c *Core) idlestSpace() (s *space) {
 	for _, other := range c.spaces {
-		if s == nil || other.keptUntil() < s.keptUntil() {
+		if other != c.legacy.space && (s == nil || other.keptUntil() < s.keptUntil()) {
 			s = other
 		}
 	}
@@ -196,6 +205,7 @@ func (s *space) forgetPages() {
 }
 
 func (c *Core) releaseSpaces() {
+	c.dropBequeathedSpace()
 	for _, s := range c.spaces {
 		if s.view != nil {
 			s.view.Close()

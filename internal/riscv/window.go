@@ -58,8 +58,8 @@ const (
 	period                = 8 << 20
 	instructionsPerChange = 2000
 	maxFailures           = 6
-	// A text this big gets a window at once, which spares it a translation without one.
-	hugeText = 16 << 20
+	// HugeText is the size from which on a text gets a window at once, which spares it a translation without one.
+	HugeText = 16 << 20
 
 	startingCredit, maxCredit = 20e6, 100e6
 	instructionsPerSaving     = 8 // a nanosecond
@@ -105,8 +105,10 @@ func (v *View) Calm() {
 	}
 }
 
+func (t *Text) isHuge() bool { return t.End-t.Start >= HugeText }
+
 func (s *space) openWindowForHuge(text *Text) {
-	if text.End-text.Start >= hugeText && s.window == nil && s.failures == 0 {
+	if text.isHuge() && s.window == nil && s.failures == 0 {
 		s.openWindow(maxCredit)
 	}
 }

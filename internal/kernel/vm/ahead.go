@@ -1,5 +1,10 @@
 package vm
 
+import (
+	"rookery/internal/riscv"
+	"rookery/internal/tuning"
+)
+
 // A heap that grows takes a fault for each page, and if the core has a window the host takes one too. So a fault that ends a run of
 // written pages brings the next few with it. A file gets none: only the fault tells a page that was stored to from a hole.
 const (
@@ -11,7 +16,23 @@ const (
 	leastAround = 6
 	// mostExtension is the longest step of a heap that is taken to be for one allocation, and about to be written.
 	mostExtension = 8
+	// A large program will not stay small. Until an arena of its has largeStart frames, each fault brings a whole range.
+	largeStart = 4096
 )
+
+// noteSize is told of each new mapping.
+func (s *Space) noteSize(m *Mapping) {
+	if m.End-m.Start >= riscv.HugeText && !s.large && m.isCode() && s.memory.node.Switches.Use(tuning.LargePrograms) {
+		s.large = true
+		s.tellViewOfSize()
+	}
+}
+
+func (s *Space) tellViewOfSize() {
+	if s.large && s.view != nil {
+		s.view.SetLarge()
+	}
+}
 
 // growAhead follows a store that faulted at addr. It gives frames only to empty pages that this kernel
 // owns, so it needs no message.
@@ -31,7 +52,8 @@ func (x *Accessor) growAhead(addr uint64) {
 func (p page) holdsData() bool { return p.frame != nil && *p.frame.page() != zeros }
 
 func (o *Object) growAround(index uint64, bounds span) {
-	if o.frames < leastFrames {
+	starting := o.space.large && o.frames < largeStart
+	if o.frames < leastFrames && !starting {
 		return
 	}
 	ahead := uint64(0)
@@ -40,10 +62,10 @@ func (o *Object) growAround(index uint64, bounds span) {
 	}
 	first := index &^ (mostAhead - 1)
 	around := span{max(first, bounds.First), min(first+mostAhead, bounds.End)}
-	if !o.isFilling(around) && !o.besideUsed(span{first, first + mostAhead}) {
+	if !starting && !o.isFilling(around) && !o.besideUsed(span{first, first + mostAhead}) {
 		around = span{max(index+1, around.First), min(index+1+ahead, around.End)}
 	}
-	spare := o.hasData(span{first - min(first, mostAhead), first + 2*mostAhead}) // a range that is being filled with zeros is in use all the same
+	spare := starting || o.hasData(span{first - min(first, mostAhead), first + 2*mostAhead}) // a range that is being filled with zeros is in use all the same
 	for index = around.First; index < around.End; index++ {
 		if p := o.pages.get(index); p.frame == nil && p.line == nil && o.modeOf(p) == owned {
 			o.own(index, nil)

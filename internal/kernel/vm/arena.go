@@ -205,6 +205,7 @@ func (a *arena) insert(m *Mapping) {
 	i := a.search(m.Start)
 	a.mappings = slices.Insert(a.mappings, i, m)
 	a.countCode(m, 1)
+	a.pages.space.noteSize(m)
 	if m.Shared {
 		a.pages.space.mapsShared = true
 		a.noteMapping(m)

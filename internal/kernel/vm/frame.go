@@ -77,7 +77,7 @@ const largeFile = 8 << 20
 // layoutOfFrames returns nil if any free page will do.
 func (o *Object) layoutOfFrames() *riscv.Layout {
 	switch {
-	case o.frames < fewFrames:
+	case o.frames < fewFrames && (o.space == nil || !o.space.large):
 		return nil
 	case o.space != nil:
 		return &o.space.View().Layout

@@ -54,3 +54,18 @@ func TestOnlyAHeapInUseGetsFramesAsItIsExtended(t *testing.T) {
 		t.Errorf("three steps with no store brought %d frames", gained)
 	}
 }
+
+func TestALargeProgramGetsWholeRangesOnlyAtItsStart(t *testing.T) {
+	const stores = 2 * largeStart / mostAhead
+	r := newRig(t, 1)
+	space := r.threads[0].Space
+	start := space.Room(stores * 2 * mostAhead * PageSize)
+	r.finish(r.change(0, Fill, private(start, stores*2*mostAhead)))
+	space.large = true
+	for i := range uint64(stores) {
+		r.finish(r.store(0, start+i*2*mostAhead*PageSize, 1))
+	}
+	if got, want := space.Resident()/PageSize, uint64(largeStart+stores/2); got != want {
+		t.Errorf("stores that were far apart left %d pages, not %d", got, want)
+	}
+}

@@ -24,11 +24,13 @@ type Space struct {
 	arenas []*arena // in order
 	// mapsShared says that there has been a shared mapping.
 	mapsShared bool
-	records    uint64 // its share of Memory.records
-	fetched    int64  // pages, since TakeFetched
-	divided    uint64 // pages, since TakeDivided
-	tour       tour
-	watched    bool
+	// large says that it has mapped a program as large as a compiler (ahead.go).
+	large   bool
+	records uint64 // its share of Memory.records
+	fetched int64  // pages, since TakeFetched
+	divided uint64 // pages, since TakeDivided
+	tour    tour
+	watched bool
 	// countsFetches says that its threads are modelled (fetched.go).
 	countsFetches bool
 	frozen        bool
@@ -180,7 +182,7 @@ func (d *dropSpace) Serve(t *node.Task) (any, error) {
 // free wakes the requests that are left over, which are guesses that nobody waits for.
 func (s *Space) free(after *Aftermath) {
 	if s.view != nil {
-		s.view.Close()
+		s.view.End()
 		s.view = nil
 	}
 	s.memory.unview(s)
@@ -202,6 +204,7 @@ func (s *Space) free(after *Aftermath) {
 func (s *Space) View() *riscv.View {
 	if s.view == nil {
 		s.view = s.memory.node.Core.NewView(s)
+		s.tellViewOfSize()
 	}
 	return s.view
 }

@@ -12,6 +12,7 @@ import (
 type countingEngine struct {
 	riscv.Engine
 	instructions, faults, copies, swapped int64
+	entries                               int
 	window                                uint64 // at the latest entry
 	convention                            int    // likewise
 	crossings                             int64
@@ -23,6 +24,7 @@ func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
 	before := state.Left
 	e.Engine.Enter(state, code)
 	e.instructions += before - state.Left
+	e.entries++
 	if state.Convention != e.convention {
 		e.convention = state.Convention
 		e.crossings++
