@@ -77,6 +77,16 @@ func TestAProgramThatMakesAFileStaysToFillIt(t *testing.T) {
 	runOnThreeKernels(t, "testdata/archivers.c")
 }
 
+func TestScriptsPartBeforeTheyMakeFiles(t *testing.T) {
+	t.Parallel()
+	runOnKernels(t, 8, "testdata/scripts.c")
+}
+
+func TestForcedMovesLeaveAScriptWithItsFiles(t *testing.T) {
+	t.Parallel()
+	runWithMoves(t, 8, forcedRate, "testdata/logging_script.c")
+}
+
 func TestAThreadThatSpinsGivesWay(t *testing.T) {
 	t.Parallel()
 	runOnThreeKernels(t, "testdata/spinners.c")
@@ -178,7 +188,12 @@ func runOnThreeKernels(t *testing.T, source string) {
 
 func runOnKernels(t *testing.T, kernels int, source string) {
 	t.Helper()
-	chip := sim.New(sim.Options{Kernels: kernels, Unsynced: true, Factory: compile(t, source).factory(kernels, 0)})
+	runWithMoves(t, kernels, 0, source)
+}
+
+func runWithMoves(t *testing.T, kernels, moves int, source string) {
+	t.Helper()
+	chip := sim.New(sim.Options{Kernels: kernels, Unsynced: true, Factory: compile(t, source).factory(kernels, moves)})
 	defer chip.Close()
 	finish, err := start(chip)
 	if err == nil {

@@ -131,8 +131,8 @@ type Node struct {
 	Counters    machine.Counters
 	// Load is how many threads want this core. It rides on every message.
 	Load int
-	// WarmUntil is how long messages also say that a large program has lately run here, so that the next would start cheaply.
-	WarmUntil int64
+	// Warm has messages also say that a large program has lately run here and none runs now, so that the next would start cheaply.
+	Warm bool
 	// ServingUntil is how long so many kernels depend on this one that new programs should run elsewhere.
 	ServingUntil int64
 	// Watching says that some file of the chip is watched or leased, so that calls must tell what they do (fs/watch.go).

@@ -220,7 +220,11 @@ func (e *Exec) commit(t *Thread) {
 	t.Profiler.exec(e.loaded.exe)
 	t.Stride.exec(e.loaded.exe, t.Ticks)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
-	if t.Plans.Trial = LongTrialDue; !e.loaded.dynamic { // the dynamic linker alone would outlast a short one
+	switch {
+	case e.loader.scripts > 0: // no trial: the last run of its interpreter says nothing, and it would make its files meanwhile
+	case e.loaded.dynamic: // the dynamic linker alone would outlast a short one
+		t.Plans.Trial = LongTrialDue
+	default:
 		t.Plans.Trial = TrialDue
 	}
 	if m := p.groupState; !p.Dying() {

@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"maps"
 	"slices"
 
 	"rookery/internal/kernel/fs"
@@ -32,4 +33,25 @@ func (l *lifetimes) note(program fs.Ref, cost Cost) {
 // SeemsBrief reports whether the last run of the process's program was.
 func (p *Process) SeemsBrief() bool {
 	return slices.Contains(p.table.lifetimes.brief, p.attributes.ExeFile.Ref)
+}
+
+// KinHere counts the process's siblings and uncles that live on this kernel. It passes over very large families.
+func (p *Process) KinHere() (count int) {
+	const generations, mostLookedAt = 2, 64
+	for range generations {
+		if !p.atHome() {
+			break
+		}
+		parent := p.table.processes[p.attributes.Parent]
+		if parent == nil || len(parent.children) > mostLookedAt {
+			break
+		}
+		for _, pid := range slices.Sorted(maps.Keys(parent.children)) {
+			if pid != p.PID && !parent.children[pid].ended && p.table.processes[pid] != nil {
+				count++
+			}
+		}
+		p = parent
+	}
+	return count
 }

@@ -181,6 +181,8 @@ type Plans struct {
 	Callee node.ID
 	// FileCalls counts its reads and writes since it came here.
 	FileCalls uint64
+	// MadeFile says that it has asked to make a file since then. That stays here, and from afar each use would be a round trip.
+	MadeFile bool
 	// Yields counts its yields in a row, the last when Ticks was LastYield.
 	Yields, LastYield uint64
 	// ClockSpin counts its readings of the clock in a row, and has what it had done by the last.

@@ -32,4 +32,7 @@ func (k *Table) noteVacated(id node.ID, r report) {
 	k.Vacated = slices.DeleteFunc(k.Vacated, func(other node.ID) bool { return other == id })
 	k.Vacated = append(k.Vacated[max(0, len(k.Vacated)+1-mostVacated):], id)
 	k.node.NoteLoad(id, max(k.node.LoadOf(id).Load-1, 0)) // its word still counted the child
+	if r.Peak >= largeProgram {
+		k.node.NoteWarm(id)
+	}
 }

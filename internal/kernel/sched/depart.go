@@ -1,10 +1,10 @@
 package sched
 
 import (
-	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/tuning"
 )
 
 const (
@@ -23,6 +23,8 @@ const (
 	trialTicks = 32 << 10
 	// A program that seems brief has a longer trial, unless more want the core than a pipeline of longPipeline stages would explain.
 	longPipeline = 4
+	// Scripts that are started side by side all wait at first, and so find their kernel idle. But they would soon crowd it.
+	manyKin = 3
 )
 
 // A Departure is a thread's last stop on its way from the kernel to the core: it goes to another kernel
@@ -140,7 +142,11 @@ func (s *Scheduler) rivals(t *proc.Thread, newborn bool) int {
 	if !newborn {
 		return 0
 	}
-	return s.table.Queue.Len() - s.passersBy(t.Process.Job) + s.node.Service()
+	others := s.table.Queue.Len() - s.passersBy(t.Process.Job) + s.node.Service()
+	if others == 0 && t.Plans.Trial != proc.TrialDue && t.Process.KinHere() >= manyKin && s.node.Switches.Use(tuning.SettledScripts) {
+		return 1
+	}
+	return others
 }
 
 // A thread fights if it waits for pages more than it computes, for long enough not to be just starting:
@@ -199,10 +205,9 @@ func (s *Scheduler) EndTrial(t *proc.Thread) {
 	}
 }
 
-// extendTrial is for a call of a program on trial. One that makes a file gets the time of a young tool to fill that.
-func extendTrial(t *proc.Thread, number uint64) {
-	const openat = 56
-	if number == openat && t.Registers.X[abi.RegA0+2]&abi.O_CREAT != 0 && t.Ticks < toolTicks {
+// noteMaking is for an open that may make a file. A program on trial gets the time of a young tool to fill that.
+func noteMaking(t *proc.Thread) {
+	if t.Plans.MadeFile = true; t.Plans.Trial == proc.OnTrial && t.Ticks < toolTicks {
 		t.Credit = max(t.Credit, int64(toolTicks-t.Ticks))
 	}
 }

@@ -8,11 +8,12 @@ import (
 
 // A compiler's driver spends its first moments in round trips for names, which take many milliseconds on a full host. If its kernel
 // seemed idle then, it would be sent a second. One of the two compilers would have to leave, and write its output from afar.
+// A script spends most of its life so, and all that it starts would have to leave.
 
 // longestErrand bounds one that is no round trip, such as the open of a FIFO.
-const longestErrand = 50 * node.Millisecond
+const longestErrand = 200 * node.Millisecond
 
-// An errand is a call that waits for another kernel, but not for another process.
+// An errand is a call that waits for another kernel or a folder's server, but not for another process.
 type errand struct {
 	thread proc.PID
 	job    node.Name
@@ -25,7 +26,8 @@ func (e *errand) begin(t *proc.Thread, now int64) {
 		return
 	}
 	switch abi.SyscallNames[number] {
-	case "openat", "newfstatat", "statx", "faccessat", "readlinkat", "unlinkat", "getcwd", "ioctl", "close":
+	case "openat", "newfstatat", "statx", "faccessat", "readlinkat", "unlinkat", "getcwd", "ioctl", "close",
+		"dup3", "write", "fstat", "renameat2", "getdents64", "fchmodat", "execve", "chdir":
 		*e = errand{t.TID, t.Process.Job, now + longestErrand}
 	}
 }

@@ -30,6 +30,8 @@ type Scheduler struct {
 	stalled int64
 	// errand is that of such a thread.
 	errand errand
+	// warmUntil: see warmth.go.
+	warmUntil int64
 
 	balancer  balancer
 	nursery   nursery
@@ -80,9 +82,7 @@ func (s *Scheduler) Stalled(t *proc.Thread, calling bool) {
 		extendStreak(t)
 	}
 	if t.Plans.Stalled = t.Ticks; !s.isBrief(t) {
-		if s.stalled = s.node.Now(); calling {
-			s.errand.begin(t, s.stalled)
-		}
+		s.stalled = s.node.Now()
 	}
 }
 

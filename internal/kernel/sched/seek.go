@@ -90,7 +90,7 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 			}
 			return verdict{Seen: r.Seen}, nil
 		}
-		r.reservation = s.reserve(&s.reservations, bytes)
+		r.reservation, n.Warm = s.reserve(&s.reservations, bytes), false
 		s.UpdateLoad()
 	}
 	if r.Join {
@@ -173,7 +173,7 @@ func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 		if r.Join {
 			rank[2] = 1 - rank[2] // a kernel that a thread's kernel has heard from probably has a sibling of it
 		} else if n.LoadOf(id).Warm && len(r.Seen) <= warmHops {
-			rank[2] = -1
+			rank[0], rank[2] = 0, -1
 		}
 		if len(r.Seen) <= fastHops {
 			rank[1] = -int64(n.Config.Cores[id].Hertz)
@@ -197,7 +197,7 @@ func (s *Scheduler) takeVacated(r *seek) (_ node.ID, found bool) {
 	for len(*vacated) > 0 {
 		id := (*vacated)[len(*vacated)-1]
 		*vacated = (*vacated)[:len(*vacated)-1]
-		if allowed := (proc.Context{Needs: r.Needs}); n.LoadOf(id).Load == 0 && allowed.MayRunOn(n, id) {
+		if allowed := (proc.Context{Needs: r.Needs}); (n.LoadOf(id).Load == 0 || n.LoadOf(id).Warm) && allowed.MayRunOn(n, id) {
 			n.NoteLoad(id, 1)
 			return id, true
 		}

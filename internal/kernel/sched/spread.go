@@ -55,16 +55,18 @@ const (
 )
 
 // Blocked notes that a thread has begun to wait in a trap.
-func (s *Scheduler) Blocked(t *proc.Thread) {
+func (s *Scheduler) Blocked(t *proc.Thread, calling bool) {
+	if calling && !s.isBrief(t) {
+		s.errand.begin(t, s.node.Now())
+	}
 	m := &s.speed // the kernel's own clock hardly moves within a window
 	t.Plans.Blocked = m.began + m.duration(s.node.Ticks-m.beganAt)
 	t.Plans.Cold, t.Plans.Hot = t.Mem.Waits.Cold, t.Mem.Waits.Hot
 }
 
-// Waited notes that a thread's wait has ended, and was for another kernel.
+// Waited notes that a thread's wait has ended.
 func (s *Scheduler) Waited(t *proc.Thread, inCall bool) {
-	s.errand.end(t)
-	if !t.Process.Space.Spans() {
+	if s.errand.end(t); !t.Task.Crossed || !t.Process.Space.Spans() {
 		return
 	}
 	s.Consulted(t)

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"rookery/internal/abi"
 	"slices"
 
 	"rookery/internal/codec"
@@ -33,10 +34,10 @@ const futexCall = 98
 
 // NoteCall counts the calls that would be round trips away from the home: those on files, sockets and futexes.
 func (s *Scheduler) NoteCall(t *proc.Thread, number uint64) {
-	if t.Plans.Trial == proc.OnTrial {
-		extendTrial(t, number)
+	const openat, lastFileCall, socket, recvmsg, statx = 56, 88, 198, 212, 291
+	if number == openat && t.Registers.X[abi.RegA0+2]&abi.O_CREAT != 0 {
+		noteMaking(t)
 	}
-	const lastFileCall, socket, recvmsg, statx = 88, 198, 212, 291
 	if number <= lastFileCall || number == futexCall || socket <= number && number <= recvmsg || number == statx {
 		t.Plans.HomeCalls++
 		addQuietness(t, -ticksPerFileCall*s.distance())

@@ -14,7 +14,7 @@ func TestASearchPrefersAWarmKernelOnlyIfItIsAsIdleAndAsFast(t *testing.T) {
 	for _, n := range chip.Nodes {
 		n.BeginWindow(node.Second, 1)
 	}
-	chip.Nodes[warm].WarmUntil = node.Second + warmTime
+	chip.Nodes[warm].Warm = true
 	choose := func() node.ID {
 		id, _ := Of(asker).choose(&seek{Load: 2, Seen: []sighting{{Kernel: asker.ID}}})
 		return id
