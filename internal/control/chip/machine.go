@@ -3,6 +3,7 @@ package chip
 import (
 	"os"
 
+	"rookery/internal/control/warm"
 	"rookery/internal/harness/stamp"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
@@ -29,7 +30,7 @@ func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 		jit.Vouch()
 	}
 	if host.Engine == nil {
-		host.Engine = c.newEngine()
+		host.Engine = c.newEngine(disk)
 	}
 	if host.Switches == nil {
 		host.Switches = tuning.Without(c.Without)
@@ -43,7 +44,7 @@ func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 }
 
 // newEngine returns nil for the interpreter.
-func (c *Chip) newEngine() riscv.Engine {
+func (c *Chip) newEngine(disk *store.Disk) riscv.Engine {
 	if os.Getenv(EngineVariable) == "interpreter" {
 		return nil
 	}
@@ -52,7 +53,9 @@ func (c *Chip) newEngine() riscv.Engine {
 		jit.LimitScratch(int64(max(each, c.memoryHere()/32)))
 		jit.LimitCacheOnTmpfs(int64(c.memoryHere() / tmpfsShare))
 	}
-	return jit.New(c.Store.Translations())
+	engine := jit.New(c.Store.Translations())
+	jit.FallBackOn(engine, warm.Carried(disk, c.Image))
+	return engine
 }
 
 // fewestCores lets threads be seen to spread, even on a small host.

@@ -66,6 +66,22 @@ func Translate(ctx context.Context, s store.Store, h image.Hash) (used int, _ er
 	return used, context.Cause(ctx)
 }
 
+// Carried serves a host that has yet to translate an image, or has lost its cache. It reads nothing until it is asked.
+func Carried(disk *store.Disk, h image.Hash) jit.CarriedProfiles {
+	return func(name string) []byte {
+		tree, err := disk.OpenTree(h)
+		if err != nil {
+			return nil
+		}
+		n, found := tree.Reach(path.Join(profilesDir, name))
+		if !found || tree.Mode(n).Type() != image.Regular || tree.Size(n) == 0 {
+			return nil
+		}
+		packed, _ := disk.Read(tree.Content(n)) // the text will be sampled
+		return packed
+	}
+}
+
 // checkedCopy returns a file's bytes, with zeros to the end of their last page. The store's own could change while they are translated,
 // and the cache would keep the wrong code under the right name.
 func checkedCopy(disk *store.Disk, h image.Hash, size int64) ([]byte, error) {

@@ -17,6 +17,7 @@ import (
 type engine struct {
 	trampoline uintptr
 	cache      cache
+	carried CarriedProfiles
 
 	mutex sync.Mutex
 	files map[disk.Hash]translations // but for those of copies
@@ -126,7 +127,7 @@ func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {
 			slot = (int(binary.LittleEndian.Uint16(text.File[:])) + variant) % riscv.Slots
 		}
 		f = openFile(*text, slot, key, e.cache.entry(sha256.Sum256(encoded)))
-		known[key] = f
+		known[key], f.carried = f, e.carried
 	}
 	return f
 }

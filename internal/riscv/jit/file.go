@@ -22,6 +22,8 @@ type file struct {
 	slot  int
 	key   fileKey
 	entry cacheEntry
+	// carried may be nil.
+	carried CarriedProfiles
 
 	current  atomic.Pointer[generation] // nil while the first is pending
 	heat     atomic.Int64               // instructions interpreted
@@ -142,7 +144,7 @@ func (f *file) Demand() {
 
 // obtainFirst skips the generations that a saved profile has been through.
 func (f *file) obtainFirst() {
-	if p := f.savedProfile(); p != nil {
+	if p := f.knownProfile(); p != nil {
 		f.obtain(int(p.header.Generation), func() map[sample]int64 { return p.samples })
 	} else {
 		f.obtain(0, nil)

@@ -115,6 +115,25 @@ func (f *file) savedProfile() *Profile {
 	return p
 }
 
+// CarriedProfiles returns the bytes of the saved profile with some name that an image carries, or nil.
+type CarriedProfiles func(name string) []byte
+
+// FallBackOn has an engine from New, before it is used, turn to an image for the profiles that its cache lacks.
+func FallBackOn(of riscv.Engine, carried CarriedProfiles) {
+	if e, translates := of.(*engine); translates {
+		e.carried = carried
+	}
+}
+
+// knownProfile is savedProfile, or else the one that the image carries.
+func (f *file) knownProfile() *Profile {
+	p := f.savedProfile()
+	if p == nil && f.carried != nil && f.savesProfileOf(lastGeneration) {
+		p, _ = ReadProfile(bytes.NewReader(f.carried(filepath.Base(f.entry.profilePath())))) // the text will be sampled
+	}
+	return p
+}
+
 func (f *file) savesProfileOf(generation int) bool {
 	_, isCopy := f.text.Keeper.(*keeper)
 	return generation > 0 && f.entry != "" && !isCopy && !f.key.Counts

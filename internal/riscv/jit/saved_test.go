@@ -67,6 +67,20 @@ func TestAProfileOutlivesItsTranslations(t *testing.T) {
 	}
 }
 
+func TestAnEmptyCacheBeginsWithTheProfileThatAnImageCarries(t *testing.T) {
+	trained, packed := trainedProfile(t, cacheDir(t))
+	engine := newEngine(t, cacheDir(t)).Engine
+	FallBackOn(engine, func(name string) []byte {
+		return map[string][]byte{filepath.Base(trained.entry.profilePath()): packed}[name]
+	})
+	for variant, want := range []int{lastGeneration, 0} {
+		f := engine.File(&trained.text, variant, false).(*file)
+		if f.obtainFirst(); f.Pending() || f.Generation() != want {
+			t.Errorf("variant %d begins with generation %d, not %d", variant, f.Generation(), want)
+		}
+	}
+}
+
 func TestAnyProfileGivesRightCodeAtOnce(t *testing.T) {
 	f, packed := trainedProfile(t, cacheDir(t))
 	for seed := range uint64(20) {
