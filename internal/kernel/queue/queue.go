@@ -122,12 +122,21 @@ func (c *claimant) lodge() {
 	c.claim.Moved = false
 }
 
-func (c *claimant) send() { c.task.Node.Tell(c.dispatcher, c.claim) }
+func (c *claimant) send() { c.tell(c.claim) }
+
+// tell does not hurry the dispatcher for a computation, which goes on meanwhile. Each compiler has one.
+func (c *claimant) tell(notice node.Notice) {
+	if n := c.task.Node; c.claim.Wants == 0 && !c.claim.Starts {
+		n.TellAtLeisure(c.dispatcher, notice)
+	} else {
+		n.Tell(c.dispatcher, notice)
+	}
+}
 
 func (c *claimant) withdraw() {
 	n := c.task.Node
 	delete(part.Of(n).claimants, c.claim.Name)
-	n.Tell(c.dispatcher, withdrawal{Claim: c.claim.Name})
+	c.tell(withdrawal{Claim: c.claim.Name})
 }
 
 // follow must be called in each step. It takes the claim to another dispatcher if that is due.
