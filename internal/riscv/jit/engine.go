@@ -17,7 +17,7 @@ import (
 type engine struct {
 	trampoline uintptr
 	cache      cache
-	carried CarriedProfiles
+	carried    CarriedProfiles
 
 	mutex sync.Mutex
 	files map[disk.Hash]translations // but for those of copies
