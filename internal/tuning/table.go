@@ -20,6 +20,7 @@ const (
 	RemoteAtomics               // vm/remote_atomic.go: an atomic operation is done at its page's home
 	Elisions                    // vm/elide.go: a critical section runs on a read copy
 	Intents                     // vm/intent.go: a load that stores have followed asks to own its page
+	LargePrograms                // vm/ahead.go: a large program is given frames freely, and leaves the host's memory and its entries to the next
 	ExcusedCloses               // caps/remove.go: a caller gives up a descriptor first, and is not recalled
 	Blocks                      // caps/delegate.go: a kernel is given descriptors to fill and close alone
 	BriefBlocks                 // caps/brief.go: a kernel is given those that it has just opened, to close alone
@@ -41,6 +42,7 @@ const (
 	Announcements               // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
+	SettledScripts               // sched/depart.go, churn.go: a script leaves its many kin before it makes files, and then stays with those
 	Dispersal                   // sched/disperse.go: a kernel with far more processes than another sends it some
 
 	// Commits between hosts.
@@ -88,6 +90,7 @@ var names = [count]string{
 	RemoteAtomics:    "remote-atomics",
 	Elisions:         "elisions",
 	Intents:          "intents",
+	LargePrograms:    "large-programs",
 	ExcusedCloses:    "excused-closes",
 	Blocks:           "blocks",
 	BriefBlocks:      "brief-blocks",
@@ -112,6 +115,7 @@ var names = [count]string{
 	SyncsBeside:      "syncs-beside",
 	OverlappingSyncs: "overlapping-syncs",
 	OwnCopies:        "own-copies",
+	SettledScripts:   "settled-scripts",
 	Dispersal:        "dispersal",
 	Turns:            "turns",
 	OldestFirst:      "oldest-first",
