@@ -16,6 +16,7 @@ import (
 	"rookery/internal/harness/bench"
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/store"
+	"rookery/internal/tuning"
 )
 
 func init() { commands = append(commands, benchCommand) }
@@ -167,7 +168,7 @@ func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
 	if f.cmd.Flags().Changed("least-moves") {
 		flags = append(flags, "--least-moves", strconv.Itoa(f.leastMoves))
 	}
-	if f.without != 0 {
+	if f.without != (tuning.Set{}) {
 		flags = append(flags, "--without", f.without.String())
 	}
 	if f.hostMemory != 0 {

@@ -159,7 +159,7 @@ func (switches) String() string { return "" }
 
 func (f switches) Set(text string) error {
 	more, err := tuning.Parse(text)
-	*f.set |= more
+	f.set.Add(more)
 	return err
 }
 

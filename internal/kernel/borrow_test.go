@@ -17,6 +17,7 @@ import (
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/replication/sim"
+	"rookery/internal/tuning"
 )
 
 // TestBorrowing runs greedy guests on a pool of 4 times 4 MiB, in every other round with instances failing. The simulator
@@ -138,7 +139,7 @@ func onSmallPool(t *testing.T, cases []greed) {
 	eachSeed(t, 1, func(seed uint64) error {
 		c, copies := cases[int(seed)%len(cases)], make([]atomic.Uint32, kernels)
 		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
-			return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Switches: switchesOf(copies[id].Add(1), 0)}, send)
+			return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Switches: switchesOf(copies[id].Add(1), tuning.Set{})}, send)
 		}})
 		defer chip.Close()
 		c.quota.Args = strings.Fields("/guest " + c.args)

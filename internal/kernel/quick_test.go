@@ -10,6 +10,7 @@ import (
 	"rookery/internal/replication/sim"
 	"rookery/internal/riscv"
 	"rookery/internal/riscv/jit"
+	"rookery/internal/tuning"
 )
 
 // TestQuickPathsAreInvisible rests on the simulator's replays, of which every other takes no quick path.
@@ -34,7 +35,7 @@ func playPlainCalls(t *testing.T, engine riscv.Engine, rounds string) {
 		kernels := 1 + int(seed%3)
 		config, copies := guest.config(kernels, 0), make([]atomic.Uint32, kernels)
 		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
-			return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Engine: engine, Switches: switchesOf(copies[id].Add(1), 0)}, send)
+			return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Engine: engine, Switches: switchesOf(copies[id].Add(1), tuning.Set{})}, send)
 		}})
 		defer chip.Close()
 		finish, err := start(chip, fmt.Sprint(seed), rounds)

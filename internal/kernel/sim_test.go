@@ -68,11 +68,13 @@ func (p *program) factory(kernels, leastMoves int) machine.Factory {
 	return p.factoryOf(p.config(kernels, leastMoves))
 }
 
-func (p *program) factoryOf(config node.Config) machine.Factory { return p.factoryWithout(config, 0) }
+func (p *program) factoryOf(config node.Config) machine.Factory {
+	return p.factoryWithout(config, tuning.Set{})
+}
 
 func switchesOf(copy uint32, without tuning.Set) *tuning.Board {
 	if copy%2 == 0 {
-		without |= tuning.SetOf(tuning.QuickPaths)
+		without[tuning.QuickPaths] = true
 	}
 	return tuning.Without(without)
 }

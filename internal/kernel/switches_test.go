@@ -18,7 +18,11 @@ func TestAnySwitchesMayBeOff(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/churn.c")
 	eachSeed(t, 8, func(seed uint64) error {
-		off := tuning.Set(rand.New(rand.NewPCG(seed, 0)).Uint64()) & tuning.All
+		var off tuning.Set
+		random := rand.New(rand.NewPCG(seed, 0))
+		for s := range off {
+			off[s] = random.IntN(2) == 0
+		}
 		chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: guest.factoryWithout(guest.config(sceneKernels, 0), off)})
 		defer chip.Close()
 		finish, err := start(chip, fmt.Sprint(seed), "100")
@@ -40,7 +44,7 @@ func TestAShortCutIsCountedUnlessItIsOff(t *testing.T) {
 		"stream": tuning.StreamLoans, "name": tuning.NameLoans, "offer": tuning.Offers, "vacancy": tuning.Vacancies, "run": tuning.Runs,
 		"scan": tuning.Scans, "lodging": tuning.Lodging, "advance": tuning.Advances, "escort": tuning.Escorts, "enclosure": tuning.Enclosures,
 	} {
-		for _, off := range []tuning.Set{0, tuning.SetOf(cut)} {
+		for _, off := range []tuning.Set{{}, tuning.SetOf(cut)} {
 			board, config := tuning.Without(off), guest.config(sceneKernels, 0)
 			chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: 1, Factory: func(id int, send machine.Send) machine.Machine {
 				return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Switches: board}, send)

@@ -4,46 +4,46 @@ package tuning
 const (
 	// The kernel's short cuts. The file that is named has the invariant.
 
-	QuickPaths    Switch = iota // kernel/quick.go: a call or a fault is served with no task
-	HandOvers                   // vm/handover.go: a page goes straight from owner to owner
-	Pairs                       // vm/pair.go: two that take turns with a page leave its home out
-	Consignments                // vm/consign.go: a written page is sent after a moving thread
-	Offers                      // vm/offer.go: the next small mappings come with one that is read
-	Runs                        // vm/run.go: the pages beyond a fault are asked for in one message
-	Habits                      // vm/habit.go: the pages that followed a fault in earlier rounds are asked for with it
-	Releases                    // vm/release.go: a caller gives up its copies of a range, and is not recalled
-	RangeLoans                  // vm/loan.go: a small range is lent, to be unmapped with no message
-	LastingLoans                // vm/lasting.go: a small range is lent, to be changed again and again
-	Enclosures                  // vm/enclose.go: a small range is lent with the page that points to it
-	Reserves                    // vm/reserve.go: the next part of a heap is lent
-	Vacancies                   // vm/vacancy.go: the holes around a refused address are granted
-	RemoteAtomics               // vm/remote_atomic.go: an atomic operation is done at its page's home
-	Elisions                    // vm/elide.go: a critical section runs on a read copy
-	Intents                     // vm/intent.go: a load that stores have followed asks to own its page
+	QuickPaths     Switch = iota // kernel/quick.go: a call or a fault is served with no task
+	HandOvers                    // vm/handover.go: a page goes straight from owner to owner
+	Pairs                        // vm/pair.go: two that take turns with a page leave its home out
+	Consignments                 // vm/consign.go: a written page is sent after a moving thread
+	Offers                       // vm/offer.go: the next small mappings come with one that is read
+	Runs                         // vm/run.go: the pages beyond a fault are asked for in one message
+	Habits                       // vm/habit.go: the pages that followed a fault in earlier rounds are asked for with it
+	Releases                     // vm/release.go: a caller gives up its copies of a range, and is not recalled
+	RangeLoans                   // vm/loan.go: a small range is lent, to be unmapped with no message
+	LastingLoans                 // vm/lasting.go: a small range is lent, to be changed again and again
+	Enclosures                   // vm/enclose.go: a small range is lent with the page that points to it
+	Reserves                     // vm/reserve.go: the next part of a heap is lent
+	Vacancies                    // vm/vacancy.go: the holes around a refused address are granted
+	RemoteAtomics                // vm/remote_atomic.go: an atomic operation is done at its page's home
+	Elisions                     // vm/elide.go: a critical section runs on a read copy
+	Intents                      // vm/intent.go: a load that stores have followed asks to own its page
 	LargePrograms                // vm/ahead.go: a large program is given frames freely, and leaves the host's memory and its entries to the next
-	ExcusedCloses               // caps/remove.go: a caller gives up a descriptor first, and is not recalled
-	Blocks                      // caps/delegate.go: a kernel is given descriptors to fill and close alone
-	BriefBlocks                 // caps/brief.go: a kernel is given those that it has just opened, to close alone
-	Escorts                     // caps/escort.go: a create sets its descriptor aside on its way to the name's shard
-	NewsOfRevokes               // caps/revoked.go: a kernel asks to be told of a revoke
-	StreamLoans                 // caps/readahead.go: a stream's bytes are lent to its reader
-	ReplyLoans                  // caps/reply.go: a reply is lent to the kernel that has just asked
-	Advances                    // caps/advance.go: a long stream is sent ahead of its reader
-	Lodging                     // caps/lodge.go: a file goes to the kernel that uses it most
-	FilesFollow                 // caps/follow.go: a file that one thread uses goes where that does
-	RoamingEpolls               // poll/roaming.go: a new epoll may move
-	RoamingMemfds               // caps/proxy.go: a new memfd may be lodged
-	Skimming                    // fs/stretch.go: a large file in memory is read from afar with no grant for each page
-	Scans                       // fs/scan.go: a kernel that walks a tree is granted a whole directory
-	Retention                   // fs/folder_retained.go: a folder's server keeps cached files open, so that their opens send nothing
-	LateCloses                  // fs/folder_linger.go: a folder's server goes on holding a file that has been closed
-	Companions                  // fs/folder_companions.go: the fetched files beside one that is read are granted with it
-	SparedGateway               // fs/folder_crowd.go: a gateway for which many write keeps programs away
-	Announcements               // fs/announce.go: a rare change of /tmp is told to its home at once
-	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
-	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
+	ExcusedCloses                // caps/remove.go: a caller gives up a descriptor first, and is not recalled
+	Blocks                       // caps/delegate.go: a kernel is given descriptors to fill and close alone
+	BriefBlocks                  // caps/brief.go: a kernel is given those that it has just opened, to close alone
+	Escorts                      // caps/escort.go: a create sets its descriptor aside on its way to the name's shard
+	NewsOfRevokes                // caps/revoked.go: a kernel asks to be told of a revoke
+	StreamLoans                  // caps/readahead.go: a stream's bytes are lent to its reader
+	ReplyLoans                   // caps/reply.go: a reply is lent to the kernel that has just asked
+	Advances                     // caps/advance.go: a long stream is sent ahead of its reader
+	Lodging                      // caps/lodge.go: a file goes to the kernel that uses it most
+	FilesFollow                  // caps/follow.go: a file that one thread uses goes where that does
+	RoamingEpolls                // poll/roaming.go: a new epoll may move
+	RoamingMemfds                // caps/proxy.go: a new memfd may be lodged
+	Skimming                     // fs/stretch.go: a large file in memory is read from afar with no grant for each page
+	Scans                        // fs/scan.go: a kernel that walks a tree is granted a whole directory
+	Retention                    // fs/folder_retained.go: a folder's server keeps cached files open, so that their opens send nothing
+	LateCloses                   // fs/folder_linger.go: a folder's server goes on holding a file that has been closed
+	Companions                   // fs/folder_companions.go: the fetched files beside one that is read are granted with it
+	SparedGateway                // fs/folder_crowd.go: a gateway for which many write keeps programs away
+	Announcements                // fs/announce.go: a rare change of /tmp is told to its home at once
+	NameLoans                    // fs/loan.go: a short-lived name is lent to its maker
+	PrefixLoans                  // fs/prefix.go: all names with one prefix are lent
 	SettledScripts               // sched/depart.go, churn.go: a script leaves its many kin before it makes files, and then stays with those
-	Dispersal                   // sched/disperse.go: a kernel with far more processes than another sends it some
+	Dispersal                    // sched/disperse.go: a kernel with far more processes than another sends it some
 
 	// Commits between hosts.
 	SyncsBeside      // replica/barrier.go: a keeper syncs beside its loop

@@ -23,21 +23,33 @@ type Switch uint8
 func (s Switch) String() string { return names[s] }
 
 // A Set is some switches.
-type Set uint64
+type Set [count]bool
 
-// All has every switch. It does not compile if there are too many for a Set.
-const All Set = 1<<count - 1
+// All has every switch.
+var All = func() (set Set) {
+	for s := range set {
+		set[s] = true
+	}
+	return set
+}()
 
 // SetOf returns a set of switches.
 func SetOf(switches ...Switch) (set Set) {
 	for _, s := range switches {
-		set |= 1 << s
+		set[s] = true
 	}
 	return set
 }
 
+// Add adds the switches of another set.
+func (set *Set) Add(more Set) {
+	for s := range more.Each() {
+		set[s] = true
+	}
+}
+
 // Has reports whether s is in the set.
-func (set Set) Has(s Switch) bool { return set>>s&1 != 0 }
+func (set Set) Has(s Switch) bool { return set[s] }
 
 // Each yields its switches in the table's order.
 func (set Set) Each() iter.Seq[Switch] {
@@ -64,7 +76,7 @@ func named(name string) Set {
 			return SetOf(s)
 		}
 	}
-	return 0
+	return Set{}
 }
 
 func (set Set) String() string { return strings.Join(set.list(), ",") }
@@ -72,10 +84,10 @@ func (set Set) String() string { return strings.Join(set.list(), ",") }
 // Parse is the reverse of String.
 func Parse(text string) (set Set, err error) {
 	for name := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' || r == ' ' }) {
-		if named(name) == 0 {
-			return 0, fmt.Errorf("there is no switch %q; choose from %s", name, strings.Join(All.list(), ", "))
+		if named(name) == (Set{}) {
+			return Set{}, fmt.Errorf("there is no switch %q; choose from %s", name, strings.Join(All.list(), ", "))
 		}
-		set |= named(name)
+		set.Add(named(name))
 	}
 	return set, nil
 }
@@ -87,9 +99,9 @@ func (set Set) MarshalJSON() ([]byte, error) { return json.Marshal(set.list()) }
 func (set *Set) UnmarshalJSON(text []byte) error {
 	var list []string
 	err := json.Unmarshal(text, &list)
-	*set = 0
+	*set = Set{}
 	for _, name := range list {
-		*set |= named(name)
+		set.Add(named(name))
 	}
 	return err
 }
@@ -104,7 +116,7 @@ type Board struct {
 func Without(off Set) *Board { return &Board{off: off} }
 
 // On reports whether a switch is on.
-func (b *Board) On(s Switch) bool { return b == nil || !b.off.Has(s) }
+func (b *Board) On(s Switch) bool { return b == nil || !b.off[s] }
 
 // Count notes one use.
 func (b *Board) Count(s Switch) { b.Add(s, 1) }

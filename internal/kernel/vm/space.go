@@ -26,11 +26,11 @@ type Space struct {
 	mapsShared bool
 	// large says that it has mapped a program as large as a compiler (ahead.go).
 	large   bool
-	records    uint64 // its share of Memory.records
-	fetched    int64  // pages, since TakeFetched
-	divided    uint64 // pages, since TakeDivided
-	tour       tour
-	lenders    []*arena // the arenas that may have lent this kernel a range
+	records uint64 // its share of Memory.records
+	fetched int64  // pages, since TakeFetched
+	divided uint64 // pages, since TakeDivided
+	tour    tour
+	lenders []*arena // the arenas that may have lent this kernel a range
 	// handsOver says that another kernel has unmapped a small range of this one's.
 	handsOver bool
 	watched   bool
