@@ -192,7 +192,16 @@ func withNote(notes []string, note string) []string {
 // A gatewayLink is the server's end of a replay.
 type gatewayLink struct{ *replay }
 
-func (l gatewayLink) Send(_ context.Context, m any) error {
+func (l gatewayLink) Send(_ context.Context, messages ...any) error {
+	for _, m := range messages {
+		if err := l.hear(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l gatewayLink) hear(m any) error {
 	switch m := m.(type) {
 	case foldermsg.AskDate:
 		go l.send(foldermsg.Date{Now: time.Now().UnixNano()}) // the queue may be full, and only the caller empties it
@@ -222,5 +231,7 @@ func (l gatewayLink) Receive(ctx context.Context) (any, error) {
 		return nil, ctx.Err()
 	}
 }
+
+func (gatewayLink) HasMore() bool { return false }
 
 func (gatewayLink) Close() error { return nil }

@@ -87,6 +87,7 @@ func (c *Chip) FolderServer() int {
 func serveFolders(state string, flags []string) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGXFSZ)
 	unix.Umask(0o022)
+	_ = instance.SlowMonitor() // without it, each change only costs more wake-ups
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	ballast := make([]byte, 32<<20) // takes no memory itself, and keeps a small heap from being collected all the time

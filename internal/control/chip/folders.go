@@ -205,8 +205,12 @@ func (c *Chip) dialGateway(ctx context.Context, account foldermsg.Account) (fold
 	return gatewayLink{a}, nil
 }
 
-func (l gatewayLink) Send(ctx context.Context, message any) error {
-	return asFolderError(l.Attachment.Send(ctx, codec.Append(nil, message)))
+func (l gatewayLink) Send(ctx context.Context, messages ...any) error {
+	payloads := make([][]byte, len(messages))
+	for i, m := range messages {
+		payloads[i] = codec.Append(nil, m)
+	}
+	return asFolderError(l.SendAll(ctx, payloads...))
 }
 
 func (l gatewayLink) Receive(ctx context.Context) (any, error) {

@@ -9,14 +9,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"rookery/internal/machine"
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/members"
+	"rookery/internal/replication/rawio"
 	"rookery/internal/replication/replica"
 	"rookery/internal/wait"
 )
@@ -65,6 +68,23 @@ type line struct {
 	hangUp context.CancelFunc
 	// unwritten counts the bytes that it has been given, and its socket has not. The Attachment's lock guards it.
 	unwritten int
+	// socket is set, under that lock, once the line has reached an instance of this host.
+	socket syscall.RawConn
+}
+
+// put writes a frame at once if it can. To wake the line's goroutine would take longer than that.
+func (l *line) put(frame []byte) {
+	if l.socket != nil && l.unwritten == 0 {
+		_ = l.socket.Control(func(fd uintptr) { // any error shows again in Drain
+			if sent, errno := rawio.Call(syscall.SYS_SENDTO, int(fd), frame, syscall.MSG_NOSIGNAL); errno == 0 {
+				frame = frame[sent:]
+			}
+		})
+	}
+	if len(frame) > 0 {
+		l.unwritten += len(frame)
+		l.Put(frame)
+	}
 }
 
 // Attach opens a channel to a kernel, through instance via alone or through AnyInstance. It waits,
@@ -108,15 +128,22 @@ func (a *Attachment) Peer() machine.Peer {
 }
 
 // Send queues a copy of one message. It blocks only while some megabytes are unacknowledged.
-func (a *Attachment) Send(ctx context.Context, payload []byte) error {
-	if len(payload) > machine.MaxPayload {
-		return fmt.Errorf("a message of %d bytes is more than the %d that a kernel takes", len(payload), machine.MaxPayload)
+func (a *Attachment) Send(ctx context.Context, payload []byte) error { return a.SendAll(ctx, payload) }
+
+// SendAll is Send for messages that are to arrive together, and so cost the kernel one window.
+func (a *Attachment) SendAll(ctx context.Context, payloads ...[]byte) error {
+	for _, payload := range payloads {
+		if len(payload) > machine.MaxPayload {
+			return fmt.Errorf("a message of %d bytes is more than the %d that a kernel takes", len(payload), machine.MaxPayload)
+		}
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	err := a.await(ctx, func() bool { return a.ended() == nil && a.client.Unacknowledged() < maxUnacknowledged })
 	if err == nil {
-		a.client.Send(payload)
+		for _, payload := range payloads {
+			a.client.Send(payload)
+		}
 		a.step()
 	}
 	return err
@@ -132,6 +159,13 @@ func (a *Attachment) Recv(ctx context.Context) (payload []byte, err error) {
 		return ok
 	})
 	return payload, err
+}
+
+// HasMore reports whether a message has come that Recv has yet to return.
+func (a *Attachment) HasMore() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.client.HasMore()
 }
 
 // Close detaches, after all that was sent. It waits for at most a second for the kernel to commit
@@ -221,9 +255,7 @@ func (a *Attachment) queue(instance int, frame []byte) {
 			})
 		}()
 	}
-	frame = hostnet.AppendFrame(nil, frame)
-	l.unwritten += len(frame)
-	l.Put(frame)
+	l.put(hostnet.AppendFrame(nil, frame))
 }
 
 // giveUp has the next frame for an instance go by a new line, unless l has been given up already. The lock is held.
@@ -246,6 +278,9 @@ func (a *Attachment) carry(ctx context.Context, chip hostnet.Chip, instance int,
 	a.update(func() {
 		if a.noteDial(instance, err); err == nil && a.lines[instance] == l {
 			a.connected[l] = instance
+			if local, is := conn.(*net.UnixConn); is {
+				l.socket, _ = local.SyscallConn()
+			}
 		}
 	})
 	if errors.Is(err, hostnet.ErrRefused) {

@@ -13,9 +13,9 @@ import (
 // poll takes a core from a guest. Nothing that it does is urgent here: an instance has places to spare for its goroutines.
 const monitorSlack = 2 * time.Millisecond
 
-// slowMonitor gives the monitor that slack. It takes CAP_SYS_NICE. A slack for the whole process would not, but the
+// SlowMonitor gives the monitor that slack. It takes CAP_SYS_NICE. A slack for the whole process would not, but the
 // runtime's other threads sleep for microseconds when they hand a goroutine over.
-func slowMonitor() error {
+func SlowMonitor() error {
 	tid, err := monitorThread()
 	if err != nil {
 		return err

@@ -83,6 +83,9 @@ func (c *Client) Recv() (payload []byte, ok bool) {
 	return payload, true
 }
 
+// HasMore reports whether Recv would return one.
+func (c *Client) HasMore() bool { return len(c.inbox) > 0 }
+
 // Close detaches, after all that was sent.
 func (c *Client) Close() { c.closing, c.Owed = true, c.Owed|channel.FlagClose }
 

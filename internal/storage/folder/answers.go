@@ -32,12 +32,10 @@ func (s *server) sendLater(message any) {
 func (s *server) sendKept(ctx context.Context) error {
 	messages := s.kept.messages
 	s.kept.messages = nil
-	for _, m := range messages {
-		if err := s.link.Send(ctx, m); err != nil {
-			return err
-		}
+	if len(messages) == 0 {
+		return nil
 	}
-	return nil
+	return s.link.Send(ctx, messages...)
 }
 
 // mayKeepThrough reports whether answers can wait while the server handles a message.

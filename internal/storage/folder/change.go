@@ -27,6 +27,8 @@ type attempt struct {
 	unmade bool
 	// overrides says that its call must get past the mode of a directory: see override.go.
 	overrides bool
+	// doomed is the file that it has taken a last name from, or zero. Linux frees that when it is closed, which can follow the answer.
+	doomed file
 
 	// These are for a change of bytes. shared says that a program on the host writes the file too.
 	view   *view // or nil
@@ -49,6 +51,7 @@ func (s *server) change(ctx context.Context, c foldermsg.Change) error {
 			return err
 		}
 		a := &attempt{server: s, Change: c, earlier: s.ledger.begun(c.Number), blind: c.Number <= s.ledger.BlindThrough}
+		defer func() { a.doomed.close() }()
 		a.Awaited = a.Awaited && !a.mayBeMade()
 		err := a.carryOut()
 		s.ledger.unlock()

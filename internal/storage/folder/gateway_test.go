@@ -23,16 +23,20 @@ const patience = time.Minute
 // A pipe is a Link to a test, which plays the gateway.
 type pipe struct{ toServer, toGateway chan any }
 
-func (p pipe) Send(_ context.Context, message any) error {
-	switch message.(type) {
-	case foldermsg.AskDate:
-		p.toServer <- foldermsg.Date{}
-	case foldermsg.Serve, foldermsg.Viewed, foldermsg.Shifted:
-	default:
-		p.toGateway <- message
+func (p pipe) Send(_ context.Context, messages ...any) error {
+	for _, message := range messages {
+		switch message.(type) {
+		case foldermsg.AskDate:
+			p.toServer <- foldermsg.Date{}
+		case foldermsg.Serve, foldermsg.Viewed, foldermsg.Shifted:
+		default:
+			p.toGateway <- message
+		}
 	}
 	return nil
 }
+
+func (p pipe) HasMore() bool { return len(p.toServer) > 0 }
 
 func (p pipe) Close() error { return nil }
 

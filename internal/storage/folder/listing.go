@@ -141,7 +141,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 			refusal.Entries, err = s.bareNames(dir)
 			refusal.Whole = err == nil
 		}
-		return s.sendListing(ctx, refusal)
+		return s.queueListing(ctx, refusal)
 	}
 	if listing.Whole {
 		s.noteListed(d)
@@ -153,11 +153,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	err = s.noteRestless(ctx)
 	s.inheritUnclosed(dir, listing, m.Unclosed)
 	s.addStories(listings)
-	if err == nil && len(listing.Entries)+len(listing.Gone) <= foldermsg.MostEntries { // a walk has many Lists on their way
-		s.sendLater(listings[0])
-		return nil
-	}
-	return cmp.Or(err, s.sendListings(ctx, listings))
+	return cmp.Or(err, s.queueListing(ctx, listings[0])) // a walk has many Lists on their way
 }
 
 // openKnown is openDir, and fails with ESTALE if the path leads to another directory.
@@ -285,8 +281,8 @@ func readNames(dir file) ([]string, error) {
 	return r.Readdirnames(0)
 }
 
-// sendListing sends a long one in parts.
-func (s *server) sendListing(ctx context.Context, l foldermsg.Listing) error {
+// queueListing sends a long one in parts, and leaves the last to sendKept.
+func (s *server) queueListing(ctx context.Context, l foldermsg.Listing) error {
 	for entries, gone := l.Entries, l.Gone; ; {
 		l.Entries, l.Gone = entries[:min(len(entries), foldermsg.MostEntries)], nil
 		entries = entries[len(l.Entries):]
@@ -295,8 +291,9 @@ func (s *server) sendListing(ctx context.Context, l foldermsg.Listing) error {
 			gone = gone[len(l.Gone):]
 		}
 		l.More = len(entries)+len(gone) > 0
-		err := s.send(ctx, l)
-		if err != nil || !l.More {
+		if s.sendLater(l); !l.More {
+			return nil
+		} else if err := s.sendKept(ctx); err != nil {
 			return err
 		}
 	}
@@ -304,9 +301,12 @@ func (s *server) sendListing(ctx context.Context, l foldermsg.Listing) error {
 
 func (s *server) sendListings(ctx context.Context, listings []foldermsg.Listing) error {
 	for _, l := range listings {
-		if err := s.sendListing(ctx, l); err != nil {
+		if err := s.queueListing(ctx, l); err != nil {
 			return err
 		}
 	}
-	return nil
+	if len(listings) == 0 {
+		return nil
+	}
+	return s.sendKept(ctx)
 }

@@ -22,8 +22,10 @@ import (
 // A Link is an attachment to a folder's gateway.
 type Link interface {
 	// Send and Receive fail with ErrExpired if another Link may be asked for.
-	Send(ctx context.Context, message any) error
+	Send(ctx context.Context, messages ...any) error
 	Receive(ctx context.Context) (any, error)
+	// HasMore reports whether another message has begun to arrive.
+	HasMore() bool
 	// Close fails unless the chip has had all that was sent.
 	Close() error
 }
@@ -211,29 +213,49 @@ func (s *server) endSession(ctx context.Context, goesOn bool) (err error) {
 type arrival struct {
 	message any
 	err     error
+	// more says that another has come with it.
+	more bool
 }
 
 func listen(ctx context.Context, link Link) <-chan arrival {
 	arrivals := make(chan arrival, 1<<15) // more than a gateway has in flight, so that no Ping waits behind them
 	go func() {
-		for next := (arrival{}); next.err == nil; {
-			next.message, next.err = link.Receive(ctx)
-			switch next.message.(type) {
-			case foldermsg.Ping:
-				if next.err = link.Send(ctx, next.message); next.err == nil {
-					continue
+		for {
+			batch := receiveBatch(ctx, link)
+			for i, next := range batch {
+				next.more = i+1 < len(batch)
+				select {
+				case arrivals <- next:
+				case <-ctx.Done():
+					return
 				}
-			case foldermsg.Dismissed:
-				next.err = ErrExpired
-			}
-			select {
-			case arrivals <- next:
-			case <-ctx.Done():
-				return
+				if next.err != nil {
+					return
+				}
 			}
 		}
 	}()
 	return arrivals
+}
+
+// receiveBatch returns messages that have come together, but for Pings, which it answers. An error is the last.
+func receiveBatch(ctx context.Context, link Link) (batch []arrival) {
+	const most = 64
+	for len(batch) == 0 || len(batch) < most && link.HasMore() {
+		var next arrival
+		switch next.message, next.err = link.Receive(ctx); next.message.(type) {
+		case foldermsg.Ping:
+			if next.err = link.Send(ctx, next.message); next.err == nil {
+				continue
+			}
+		case foldermsg.Dismissed:
+			next.err = ErrExpired
+		}
+		if batch = append(batch, next); next.err != nil {
+			break
+		}
+	}
+	return batch
 }
 
 // converse is one session. It always ends with an error.
@@ -279,9 +301,7 @@ func (s *server) converse(ctx context.Context) error {
 		}
 		select {
 		case next := <-arrivals:
-			if err = s.handleAll(ctx, next, arrivals); err == nil && len(arrivals) == 0 {
-				err = s.sendKept(ctx)
-			}
+			err = s.handleAll(ctx, next, arrivals)
 		case <-s.wake:
 			err = s.takeShares(ctx)
 		case <-events:
@@ -361,10 +381,13 @@ func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan ar
 			return err
 		}
 	}
-	if next.err != nil || next.message == nil {
+	if next.err == nil && next.message != nil {
+		next.err = s.handle(ctx, next.message)
+	}
+	if next.err != nil || next.more || len(arrivals) > 0 {
 		return next.err
 	}
-	return s.handle(ctx, next.message)
+	return s.sendKept(ctx)
 }
 
 func (s *server) handle(ctx context.Context, message any) error {

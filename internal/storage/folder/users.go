@@ -183,8 +183,8 @@ func (a *attempt) watchUsers(t foldermsg.Target, p place) (after func()) {
 		f = file{}
 	}
 	return func() {
-		defer f.close()
-		if f.exists() {
+		a.doomed.close()
+		if a.doomed = f; f.exists() {
 			now, err := a.systems.stat(f.fd, "")
 			if err != nil || now.links > 0 && !a.systems.of(now).layered { // a lower layer's file keeps its count
 				a.result.Users = foldermsg.UnknownUsers

@@ -23,7 +23,9 @@ const watchedEvents = unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVED_FROM | uni
 // Events are only hints. inotify misses stores through a mapping, writes through a hard link in another directory, and
 // other machines' changes. So a directory that cannot be watched is no error: its changes are only noticed later.
 type watcher struct {
-	file *os.File // nil if Linux has no inotify instance left for this user
+	// fd is the inotify instance, and file an epoll that has only that, for one event at a time. It is nil if Linux has none left for this user.
+	// Go's poller would be woken by each event of the server's own changes.
+	file *os.File
 	fd   int
 	// ready gets a value when there may be events to take.
 	ready chan struct{}
@@ -53,6 +55,8 @@ type event struct {
 // mostEvents bounds those that are pending. Any more count as an overflow.
 const mostEvents = 1 << 16
 
+var nextEvent = unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
+
 func newWatcher() *watcher {
 	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}, opens: map[event]int{}}
 	w.files, w.stories, w.unclosed = map[int32]event{}, map[event]foldermsg.Story{}, map[foldermsg.FileID]bool{}
@@ -60,14 +64,20 @@ func newWatcher() *watcher {
 	if err != nil {
 		return w
 	}
-	w.fd, w.file, w.buf = fd, os.NewFile(uintptr(fd), "inotify"), make([]byte, 64<<10)
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil || unix.SetNonblock(epoll, true) != nil || unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, fd, &nextEvent) != nil {
+		closeAll([]int{fd, epoll})
+		return w
+	}
+	w.fd, w.file, w.buf = fd, os.NewFile(uintptr(epoll), "inotify"), make([]byte, 64<<10)
 	go w.collect()
 	return w
 }
 
 func (w *watcher) close() {
 	if w.file != nil {
-		w.file.Close()
+		w.file.Close() // which waits for collect
+		unix.Close(w.fd)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -96,12 +106,12 @@ func (w *watcher) collect() {
 	if err != nil {
 		return
 	}
-	_ = conn.Read(func(uintptr) (done bool) { // it fails when the file is closed
-		w.mu.Lock()
-		w.readLocked()
-		w.signalLocked()
-		w.mu.Unlock()
-		time.Sleep(2 * time.Millisecond) // or else it wakes several times for each change of the chip's
+	_ = conn.Read(func(epoll uintptr) (done bool) { // it fails when the file is closed
+		if ready, _ := retryFor(func() (int, error) { return unix.EpollWait(int(epoll), make([]unix.EpollEvent, 1), 0) }); ready > 0 {
+			w.catchUp()
+			time.Sleep(eventDelay / 2)
+			_ = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_MOD, w.fd, &nextEvent) // or else the server finds the events when it polls
+		}
 		return false
 	})
 }
