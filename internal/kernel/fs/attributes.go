@@ -40,7 +40,7 @@ const (
 
 // metBy reports whether a call can go by attributes that it has found without asking.
 func (w want) metBy(a *Attributes) bool {
-	return !(w == wantTimes && a.Storing || w == wantProgram && a.Written || w.needsBytes() && a.Unfetched || w != wantName && a.pagesLag() ||
+	return !(w == wantTimes && a.Storing || w == wantProgram && (a.Written || a.Packed) || w.needsBytes() && a.Unfetched || w != wantName && a.pagesLag() ||
 		w != wantAsForRead && a.Restless)
 }
 
@@ -227,6 +227,12 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		if err := in.refuseIfWritten(t, allocate(&r.census), r.File); err != nil {
 			return nil, s.failTurn(t, r.File.Inode, in, err)
 		}
+	}
+	if r.Want == wantProgram && in.Packed { // those who have been granted the pack can go on reading that until the next change
+		if !n.CanRead(in.Content) {
+			return nil, s.failTurn(t, r.File.Inode, in, abi.EIO)
+		}
+		in.pages(n)
 	}
 	var data []byte
 	if !in.grantsContent(r.Want) || !in.mayGrant(t) { // or else the grant has all its bytes

@@ -5,6 +5,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/storage/image"
@@ -142,7 +143,7 @@ func (e Resize) apply(t *node.Task, in *inode) (any, error) {
 	case e.Size > in.Size && in.Seals&abi.F_SEAL_GROW != 0, e.Size < in.Size && in.Seals&abi.F_SEAL_SHRINK != 0:
 		return nil, abi.EPERM
 	case e.Size == 0 && in.object == nil:
-		in.Content = image.Hash{}
+		in.setContent(image.Hash{}, foldermsg.Pack{})
 	case !t.Node.CanRead(in.Content):
 		return nil, abi.EIO
 	case e.Size != in.Size:

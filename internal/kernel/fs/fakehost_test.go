@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -268,7 +269,13 @@ func (s *fakeServer) fetch(m foldermsg.Fetch) foldermsg.Fetched {
 		return foldermsg.Fetched{Question: m.Question, Errno: abi.ESTALE}
 	}
 	stat := f.stat()
-	stat.Content = s.host.disk.PutFile(0o644, f.data).Content
+	if len(f.data) == 0 || s.fetches%2 == 0 {
+		stat.Content = s.host.disk.PutFile(0o644, f.data).Content
+	} else { // between two other files
+		other := bytes.Repeat([]byte{'#'}, image.PageSize)
+		pack := slices.Concat(other, f.data, make([]byte, -len(f.data)&(image.PageSize-1)), other)
+		stat.Content, stat.Pack = image.Sum(f.data), foldermsg.Pack{Name: s.host.disk.PutFile(0o644, pack).Content, Page: 1, Size: uint32(len(f.data))}
+	}
 	return foldermsg.Fetched{Question: m.Question, Stat: stat}
 }
 

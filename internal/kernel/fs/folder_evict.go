@@ -241,9 +241,13 @@ func (g *gateway) isEvictable(n *node.Node, name node.Name) bool {
 }
 
 func hostStat(file *hostFile, in *inode) foldermsg.Stat {
+	content, pack := in.Content, foldermsg.Pack{}
+	if in.Packed {
+		content, pack = in.live.content, foldermsg.Pack{Name: in.Content, Page: in.PackPage, Size: uint32(in.Size)}
+	}
 	return foldermsg.Stat{
 		ID: file.seen.ID, Version: file.seen.Version, Mode: in.Mode, Links: in.Links, Size: in.Size, Atime: in.Atime, Mtime: in.Mtime, Ctime: in.Ctime,
-		Denied: in.Denied, Foreign: in.Foreign, ReadOnly: in.ReadOnly, Target: file.target, Xattrs: in.userXattrs(), Content: in.Content,
+		Denied: in.Denied, Foreign: in.Foreign, ReadOnly: in.ReadOnly, Target: file.target, Xattrs: in.userXattrs(), Content: content, Pack: pack,
 		Holes: in.Holes, Gaps: in.live.gaps, Far: in.Far, Shift: file.shift,
 	}
 }

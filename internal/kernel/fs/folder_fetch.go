@@ -56,7 +56,7 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	// Those who have been granted a file as Unfetched ask its home before they read, so they need no recall.
 	if in := part.Of(n).inodes.Get(name); unchanged && in != nil && in.Size == stat.Size && in.Holes == stat.Holes && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
 		in.takeContent(stat)
-		file.content = stat.Content
+		file.content, file.pack = stat.Content, stat.Pack
 		return
 	}
 	e := &refresh{Inode: name, Volume: f.volume(), Stat: *stat, Same: same, Dated: stat.Version != file.seen.Version, Flushes: file.flushes}
@@ -129,13 +129,14 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 
 // copyIn writes the host's bytes over the pages of a file that may be mapped, where they differ.
 func (e *refresh) copyIn(t *node.Task, in *inode) error {
-	if !t.Node.CanRead(e.Stat.Content) {
+	stored := cmp.Or(e.Stat.Pack.Name, e.Stat.Content)
+	if !t.Node.CanRead(stored) {
 		return abi.EIO
 	}
 	had, piece := make([]byte, 16*vm.PageSize), make([]byte, 16*vm.PageSize)
 	for e.copied < e.Stat.Size {
 		wanted := piece[:min(int64(len(piece)), e.Stat.Size-e.copied)]
-		t.Node.Disk.ReadAt(e.Stat.Content, wanted, e.copied)
+		t.Node.Disk.ReadAt(stored, wanted, e.Stat.Pack.Offset()+e.copied)
 		size, err := in.object.ReadAt(t, had[:len(wanted)], e.copied)
 		if err == nil && !bytes.Equal(had[:size], wanted) {
 			err = in.object.WriteAt(t, wanted, e.copied)
@@ -160,7 +161,8 @@ func (in *inode) dropObject() {
 // takeContent is for an inode with no object.
 func (in *inode) takeContent(stat *foldermsg.Stat) {
 	if stat.Mode&abi.S_IFMT == abi.S_IFREG {
-		in.Content, in.Unfetched = stat.Content, stat.Size > 0 && stat.Content == image.Hash{}
+		in.setContent(stat.Content, stat.Pack)
+		in.live.content, in.Unfetched = stat.Content, stat.Size > 0 && stat.Content == image.Hash{}
 		in.Holes, in.live.gaps, in.live.companionOn = stat.Holes, stat.Gaps, nil
 		in.live.neverFetched = in.live.neverFetched && in.Unfetched
 	}
@@ -240,7 +242,7 @@ func (r refreshed) Install(n *node.Node) {
 		tellWatchers(n, []event{{File: liveKey(r.Inode), Mask: abi.IN_ATTRIB}})
 	}
 	if was != now || r.Stat.Content != (image.Hash{}) {
-		file.content = r.Stat.Content
+		file.content, file.pack = r.Stat.Content, r.Stat.Pack
 	}
 	file.seen.Version, file.mode, file.sharing.behind, file.sharing.presumed = now, r.Stat.Mode, false, r.Presumed
 	file.cut = foldermsg.Version{}

@@ -250,10 +250,10 @@ func (g *gateway) presumeAll(c *change) {
 
 // presume fills in what the chip has seen of a file, whose last change was previous.
 func (g *gateway) presume(target *foldermsg.Target, file *hostFile, previous changeRef) {
-	target.Seen, target.Content, target.Follows = file.seen, file.content, g.unanswered(previous)
+	target.Seen, target.Content, target.Pack, target.Follows = file.seen, file.content, file.pack, g.unanswered(previous)
 	target.Written, target.Overtaken = file.flushes > 0, file.overtaken && !target.Follows
 	if target.Follows {
-		target.Content = image.Hash{}
+		target.Content, target.Pack = image.Hash{}, foldermsg.Pack{}
 	}
 }
 
@@ -379,7 +379,7 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 			file.seen.Version, file.overlooked = state.Version, file.overlooked || unseen
 		}
 		if file.overtaken = file.overtaken && !op.IsOfBytes(); op.IsOfBytes() || unseen {
-			file.content = image.Hash{}
+			file.content, file.pack = image.Hash{}, foldermsg.Pack{}
 		}
 		if l := f.absence.lost[name]; l != nil && l.term < result.Term && unseen && result.Problem == "" && !file.removed {
 			g.blameIfLocked(f, name)

@@ -45,6 +45,7 @@ type hostFile struct {
 	shift foldermsg.Shift
 	// content names the bytes of that version, if the inode has been given them.
 	content     image.Hash
+	pack        foldermsg.Pack
 	mode, links uint32
 	target      string
 	// number is its st_ino, or 0 if a guest has made it.
@@ -178,7 +179,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 	}
 	s, name := part.Of(n), n.NewName()
 	file := &hostFile{
-		account: f.name.Account, seen: foldermsg.State{Version: stat.Version}, content: stat.Content, mode: stat.Mode, links: stat.Links,
+		account: f.name.Account, seen: foldermsg.State{Version: stat.Version}, content: stat.Content, pack: stat.Pack, mode: stat.Mode, links: stat.Links,
 		target: stat.Target, number: max(1, number), shift: stat.Shift,
 	}
 	file.news.note(f.number, g.clock)
@@ -377,6 +378,8 @@ type liveInode struct {
 	busyIn []uint32
 	// companionOn has the kernels that have been granted its Content unasked: see folder_companions.go.
 	companionOn node.Set
+	// content names its own bytes while it is Packed.
+	content image.Hash
 	// gaps are those of its Content.
 	gaps foldermsg.Gaps
 	// flushes counts those that it has sent, and fetching the calls that wait for its bytes.

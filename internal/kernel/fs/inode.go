@@ -7,6 +7,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/storage/image"
@@ -26,7 +27,10 @@ type Attributes struct {
 	// A regular file's bytes are in Object. Until it needs one, they are the immutable Content.
 	Object  vm.ObjectID
 	Content image.Hash
-	Seals   uint8
+	// Packed says that they are only a part of that, from its page PackPage on. Then only an Object can be mapped or run.
+	PackPage uint32
+	Packed   bool
+	Seals    uint8
 	// Mapped says that the bytes may change while the attributes do not, by stores to a shared mapping.
 	Mapped bool
 	// Shown says that a mapping of any kind may show its Object. It is kept only in live folders.
@@ -52,6 +56,22 @@ type Attributes struct {
 }
 
 func (a *Attributes) hasObject() bool { return a.Object != vm.ObjectID{} }
+
+func (a *Attributes) setContent(content image.Hash, pack foldermsg.Pack) {
+	if a.Packed = (content != image.Hash{} && pack.Name != image.Hash{}); a.Packed {
+		a.Content, a.PackPage = pack.Name, pack.Page
+	} else {
+		a.Content, a.PackPage = content, 0
+	}
+}
+
+// ownContent is zero unless it names just the file's bytes.
+func (a *Attributes) ownContent() image.Hash {
+	if a.Packed {
+		return image.Hash{}
+	}
+	return a.Content
+}
 
 // isSmall reports whether the file's bytes can be granted with its attributes, and recalled with them.
 func (a *Attributes) isSmall() bool {
@@ -188,7 +208,9 @@ func (s *state) makeInode(t *node.Task, dir Ref, mode uint32, owner cred.Owner) 
 func (in *inode) pages(n *node.Node) *vm.Object {
 	if in.object == nil {
 		in.object = vm.NewObject(n, in.Content, in.Size)
-		in.Object, in.Content = in.object.ID(), image.Hash{}
+		in.object.StartAt(in.PackPage)
+		in.Object = in.object.ID()
+		in.setContent(image.Hash{}, foldermsg.Pack{})
 		if in.storable {
 			in.object.MayStore()
 		}

@@ -150,7 +150,7 @@ func (s *state) readHere(t *node.Task, a *Attributes, in *inode, offset int64, s
 	s.buffer = slices.Grow(s.buffer[:0], size)[:size]
 	var err error
 	if !a.hasObject() {
-		size = t.Node.Disk.ReadAt(a.Content, s.buffer, offset)
+		size = t.Node.Disk.ReadAt(a.Content, s.buffer, int64(a.PackPage)*image.PageSize+offset)
 	} else if in != nil {
 		size, err = in.object.ReadAt(t, s.buffer, offset)
 	} else {
@@ -224,7 +224,7 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (_ vm.Source, err error) {
 			return vm.Source{}, abi.EIO
 		}
 		isReady := a.hasObject() && (a.Shown || f.opened.Volume.Kind != Live)
-		if err != nil || isReady || !f.opened.Volume.writable() || !c.Shared && c.Library && a.Content != (image.Hash{}) {
+		if err != nil || isReady || !f.opened.Volume.writable() || !c.Shared && c.Library && a.ownContent() != (image.Hash{}) {
 			source := f.source(&a)
 			if !a.hasObject() && !f.opened.readersAreCounted() {
 				source.Origin = f.origin(t.Node)
@@ -242,7 +242,7 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (_ vm.Source, err error) {
 }
 
 func (f *regular) source(a *Attributes) vm.Source {
-	source := vm.Source{Content: a.Content, Object: a.Object, Path: f.opened.Name, File: f.opened.mapped()}
+	source := vm.Source{Content: a.ownContent(), Object: a.Object, Path: f.opened.Name, File: f.opened.mapped()}
 	source.Device, source.Inode = f.opened.Volume.device(), cmp.Or(a.Number, f.opened.number())
 	if a.Seals&writeSeals != 0 {
 		source.Denied = riscv.Write

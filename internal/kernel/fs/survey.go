@@ -118,7 +118,7 @@ func (r *surveyFile) Serve(t *node.Task) (any, error) {
 		}
 		r.found.Change = Change{
 			Path: r.found.Path, Mode: image.Mode(a.Mode), Mtime: a.Mtime, Ctime: a.Ctime, Size: a.Size, Target: r.File.Target,
-			Content: a.Content, File: r.File.Ref, UID: a.UID, GID: a.GID,
+			Content: a.ownContent(), File: r.File.Ref, UID: a.UID, GID: a.GID,
 		}
 		r.listed, r.present = r.File.Type != abi.S_IFDIR, map[image.Node]bool{}
 		r.begun, r.extended = true, a.Extended

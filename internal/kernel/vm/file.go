@@ -22,6 +22,9 @@ func NewObject(n *node.Node, base image.Hash, size int64) *Object {
 	return o
 }
 
+// StartAt is for a new object whose bytes begin at a later page of its base.
+func (o *Object) StartAt(page uint32) { o.baseStart = page }
+
 // File returns the pages of a file that is homed on n.
 func File(n *node.Node, id ObjectID) *Object { return Of(n).files.Look(id) }
 
@@ -86,8 +89,8 @@ func (o *Object) beneath(index uint64) *[PageSize]byte {
 		if o.mappedBase == nil {
 			o.mappedBase = o.memory.node.Disk.Map(o.base)
 		}
-		if content := o.mappedBase.Bytes; index<<pageShift < uint64(len(content)) { // only a client has vouched for its size
-			return pageOf(content, index)
+		if content := o.mappedBase.Bytes; (index+uint64(o.baseStart))<<pageShift < uint64(len(content)) { // only a client has vouched for its size
+			return pageOf(content, index+uint64(o.baseStart))
 		}
 	}
 	return &zeros

@@ -71,6 +71,8 @@ type Object struct {
 	size      int64
 	base      image.Hash
 	basePages uint64
+	// baseStart is the page of base at which the file begins.
+	baseStart uint32
 	// extents have the storedPages, which lie over that (store.go).
 	extents     extents
 	storedPages uint64

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +20,8 @@ import (
 type Contents interface {
 	// PutOpen is as in store.ForFolders.
 	PutOpen(fill func(put func(*os.File) (image.Entry, error)) error) error
+	// PutBytes is as in store.ForFolders.
+	PutBytes([]byte) (image.Hash, error)
 	// Has reports whether what was put is still there.
 	Has(image.Hash) bool
 	// OpenCopy is as in store.Store.
@@ -44,6 +47,7 @@ const copiers = 8
 type fileCopy struct {
 	version foldermsg.Version // as statx gave it before the reading
 	content image.Hash        // zero if the file has changed since, or has the chip's own bytes
+	storedCopy
 	// doubtful says that the file may change and keep its version: it has a writer, it was changed within the last tick of the
 	// clock, or its file system does not date every change.
 	doubtful bool
@@ -78,6 +82,11 @@ func (s *server) noteUnseen(now status, editedAt int64) {
 
 // mayDiffer reports whether the chip may have other bytes than the host's, whatever the versions say.
 func (c fileCopy) mayDiffer() bool { return c.doubtful || c.outdated }
+
+// outdatedSilently is the record of a file that the chip must fetch again, though its version is the same.
+func (c fileCopy) outdatedSilently() fileCopy {
+	return fileCopy{version: c.version, silentChanges: c.silentChanges + 1, outdated: true}
+}
 
 // noteWritten follows a change of a file's bytes. known says that the chip is taken to have them all.
 func (a *attempt) noteWritten(before, now status, known bool) {
@@ -183,7 +192,7 @@ func (s *server) rereadOpen(f file, c fileCopy) error {
 		return err
 	}
 	if !same {
-		c = fileCopy{version: c.version, silentChanges: c.silentChanges + 1, outdated: true}
+		c = c.outdatedSilently()
 	}
 	s.copies[f.id] = c
 	return nil
@@ -207,7 +216,7 @@ func (s *server) adoptCopies(ctx context.Context, open []foldermsg.Target) error
 				s.watcher.noteWriter(name)
 			}
 			if written || t.Content != (image.Hash{}) {
-				s.copies[f.id] = fileCopy{version: f.version, content: t.Content, doubtful: true}
+				s.copies[f.id] = fileCopy{version: f.version, content: t.Content, storedCopy: storedCopy{pack: t.Pack}, doubtful: true}
 				s.noteUse(name)
 				looks = append(looks, look{d, scope{names: []string{name.name}, rereadUpTo: anySize}})
 			}
@@ -247,9 +256,13 @@ func (s *server) largeDoubts() (looks []look) {
 }
 
 // restoreCopy gives the Contents a file's bytes again if they have lost them, since the chip goes on naming them.
+// A pack cannot be made again, so the chip is given a new version in its place.
 func (s *server) restoreCopy(p place) {
 	c := s.copies[p.found.id]
-	if c.version != p.found.version || s.config.Contents.Has(c.content) {
+	if c.version != p.found.version || s.hasCopy(c) {
+		return
+	} else if c.pack.Name != (image.Hash{}) {
+		s.copies[p.found.id] = c.outdatedSilently()
 		return
 	}
 	r := s.beginAt(p.dir, p.name, p.found.id)
@@ -260,7 +273,9 @@ func (s *server) restoreCopy(p place) {
 // A reading is a file on its way into the Contents.
 type reading struct {
 	file
-	entry             image.Entry
+	entry image.Entry
+	storedCopy
+	unpacked          []byte // see orReadForPack
 	gaps              []byte // see findGaps
 	name              event  // or zero
 	doubtful, written bool   // see judge
@@ -273,8 +288,8 @@ type reading struct {
 // begin returns a reading that is complete already if the file's last copy is sure to be good.
 func (s *server) begin(f file) *reading {
 	r := &reading{file: f}
-	if c := s.copies[f.id]; c.version == f.version && !c.doubtful && c.content != (image.Hash{}) && s.config.Contents.Has(c.content) {
-		r.entry, r.reused = image.Entry{Content: c.content, Size: f.size()}, true
+	if c := s.copies[f.id]; c.version == f.version && !c.doubtful && c.content != (image.Hash{}) && c.isWhole() && s.hasCopy(c) {
+		r.entry, r.storedCopy, r.reused = image.Entry{Content: c.content, Size: f.size()}, c.storedCopy, true
 	}
 	return r
 }
@@ -282,17 +297,23 @@ func (s *server) begin(f file) *reading {
 // copyIn fails only if the Contents can take nothing. The failure of one file goes in its reading.
 func (s *server) copyIn(readings []*reading) error {
 	var due []*reading
+	packable := 0
 	for _, r := range readings {
 		if r.err == nil && !r.reused {
-			due = append(due, r)
+			due, packable = append(due, r), packable+countOf(r.isPackable())
 		}
 	}
 	if len(due) == 0 {
 		return nil
 	}
+	defer s.putPacks(due)
 	return s.config.Contents.PutOpen(func(put func(*os.File) (image.Entry, error)) error {
 		return parallel.Each(len(due), copiers, func(i int) error {
-			due[i].err = due[i].copy(s.life, put, s.systems.of(due[i].status))
+			r, put := due[i], put
+			if packable > 1 && r.isPackable() {
+				put = r.orReadForPack(put)
+			}
+			r.err = r.copy(s.life, put, s.systems.of(r.status))
 			return nil
 		})
 	})
@@ -333,10 +354,10 @@ func (s *server) secure(ctx context.Context, readings []*reading) error {
 	var entries []image.Entry
 	for _, r := range readings {
 		if r.err == nil && r.entry.Size > 0 && !r.secured { // also one that was secured before, which the chip may have given up since
-			entries = append(entries, r.entry)
+			entries = append(entries, r.entryFor(r.entry.Content, r.entry.Size))
 		}
 	}
-	if len(entries) > 0 {
+	if entries = slices.Compact(entries); len(entries) > 0 {
 		if err := s.config.Contents.Secure(ctx, entries); err != nil {
 			return err
 		}
@@ -350,7 +371,7 @@ func (s *server) noteCopies(readings []*reading) {
 		if r.err != nil {
 			continue
 		}
-		c := fileCopy{version: r.version, content: r.entry.Content, doubtful: r.doubtful}
+		c := fileCopy{version: r.version, content: r.entry.Content, storedCopy: r.storedCopy, doubtful: r.doubtful}
 		if old := s.copies[r.id]; old.version == c.version {
 			c.silentChanges = old.silentChanges
 			if old.content != c.content && (old.content != (image.Hash{}) || old.doubtful) {
@@ -381,6 +402,7 @@ func (s *server) releaseLater(ctx context.Context) error {
 		return nil
 	}
 	clear(s.programs)
+	s.forgetPacks()
 	err := s.askDate(ctx, nil)
 	s.dateQuestions[len(s.dateQuestions)-1].release = s.config.Contents.CutHold()
 	return err

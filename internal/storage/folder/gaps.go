@@ -19,7 +19,7 @@ func (st status) holes() int64 {
 
 // giveContent follows findGaps.
 func (r *reading) giveContent(st *foldermsg.Stat) {
-	st.Content, st.Size, st.Gaps = r.entry.Content, r.entry.Size, foldermsg.Gaps(r.gaps)
+	st.Content, st.Pack, st.Size, st.Gaps = r.entry.Content, r.pack, r.entry.Size, foldermsg.Gaps(r.gaps)
 }
 
 // findGaps asks the host's file, since its copy has the holes of whichever equal file was stored first. After an error the rest counts as data.

@@ -128,7 +128,7 @@ func (s *server) oldBytes(t foldermsg.Target) *view {
 	if t.Follows || t.Content == (image.Hash{}) {
 		return nil
 	}
-	old := &view{base: t.Content}
+	old := &view{base: baseOf(t)}
 	if old.read(s.config.Contents, make([]byte, 1), 0) != nil {
 		return nil
 	}

@@ -17,6 +17,7 @@ import (
 	"unicode"
 
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/image"
 )
 
 // A Link is an attachment to a folder's gateway.
@@ -111,7 +112,8 @@ type session struct {
 	fetches       int                             // since it was last idle
 	handles       handles
 	views         map[foldermsg.FileID]*view
-	replay        *replay // while changes with no record are made again
+	packs         map[image.Hash]bool // see hasCopy
+	replay        *replay             // while changes with no record are made again
 	// unlinked has the versions in which the chip has left files by removing one of their names. It may know the others by another Handle.
 	unlinked map[foldermsg.FileID]foldermsg.Version
 	suspects []conflict // see judgeSuspects
@@ -171,7 +173,7 @@ func (s *server) run(ctx context.Context) error {
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{}, layered: map[*directory]map[string]bool{},
 			paths: map[foldermsg.FileID]int{}, restless: map[foldermsg.FileID]bool{}, stories: map[event]foldermsg.Story{},
 			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{},
-			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
+			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{}, packs: map[image.Hash]bool{},
 		}
 		err = s.converse(ctx)
 		if failure := s.endSession(ctx, errors.Is(err, ErrExpired)); failure != nil {
@@ -426,6 +428,7 @@ func (s *server) serve(ctx context.Context, request any) error {
 	if err := s.endRest(); err != nil {
 		return err
 	}
+	s.forgetPacks()
 	check, isCheck := request.(foldermsg.Check)
 	if _, isChange := request.(foldermsg.Change); isChange || isCheck && !check.Brief { // each job begins with a Check
 		s.idle = false

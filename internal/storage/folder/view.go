@@ -25,7 +25,7 @@ import (
 // A view is the bytes that the chip has of a file: those that it fetched, and its own changes since.
 type view struct {
 	handle  foldermsg.Handle
-	base    image.Hash
+	base    base
 	size    int64
 	changes []foldermsg.Change
 	cost    int
@@ -56,7 +56,7 @@ func (a *attempt) alignView(t foldermsg.Target) *view {
 	delete(a.views, expected.ID)
 	switch {
 	case !t.Follows && t.Content != (image.Hash{}):
-		return &view{handle: t.Handle, base: t.Content, size: t.Seen.Version.Size, conflicted: v != nil && v.conflicted}
+		return &view{handle: t.Handle, base: baseOf(t), size: t.Seen.Version.Size, conflicted: v != nil && v.conflicted}
 	case expected.Version != (foldermsg.Version{}) && expected.Version.Size == 0:
 		return &view{handle: t.Handle}
 	case v == nil, v.handle != t.Handle, t.Elsewhere, t.Overtaken:
@@ -144,16 +144,8 @@ func (r viewReader) ReadAt(buf []byte, offset int64) (int, error) {
 // read fills buf with the view's bytes at an offset, and with zeros beyond its end.
 func (v *view) read(from Contents, buf []byte, offset int64) error {
 	clear(buf)
-	if v.base != (image.Hash{}) {
-		base, err := from.OpenCopy(v.base)
-		if err != nil {
-			return err
-		}
-		defer base.Close()
-		_, err = base.ReadAt(buf, offset)
-		if err != nil && err != io.EOF {
-			return err
-		}
+	if err := v.base.read(from, buf, offset); err != nil {
+		return err
 	}
 	within := func(at int64) int64 { return max(0, min(at-offset, int64(len(buf)))) }
 	for _, c := range v.changes {

@@ -65,12 +65,12 @@ func (s ForFolders) PutTwice(f *os.File, spare Spare) (e image.Entry, secured bo
 }
 
 // PutTree keeps the index of what b holds, and returns its name.
-func (s ForFolders) PutTree(b *image.Builder) (h image.Hash, err error) {
-	err = s.inOwnBatch(func(files *batch) error {
-		h, err = files.put(b.Index())
-		return err
-	})
-	return h, err
+func (s ForFolders) PutTree(b *image.Builder) (image.Hash, error) { return s.PutBytes(b.Index()) }
+
+// PutBytes keeps some bytes as a file, and returns its name.
+func (s ForFolders) PutBytes(data []byte) (image.Hash, error) {
+	h := image.Sum(data)
+	return h, s.inOwnBatch(func(b *batch) error { return b.putNamed(h, data) })
 }
 
 // PutLists keeps trees that together have some files, and returns their names. A file's content decides which tree it is in. So if

@@ -43,6 +43,7 @@ type Target struct {
 	Overtaken bool
 	// Content, if it is not zero, names the bytes of the version that was seen.
 	Content image.Hash
+	Pack    Pack
 	// Held says that guests have had the file open ever since a server held it. So no other at its Path will do for a change of its bytes.
 	Held bool
 }

@@ -63,7 +63,7 @@
 // about, present or not, until it says otherwise by a Listing with an Errno. A job relies on that for what the watch of a directory
 // cannot miss: names that are absent, links, and watched directories. It has any other looked at again, by List or with its Check.
 //
-// Bytes go to the chip by hash. Before a message names a hash, that is in the chip's store, as safely as the chip keeps its logs.
+// Bytes go to the chip by hash, and those of small files in Packs. Before a message names a hash, that is in the chip's store, as safely as the chip keeps its logs.
 // It stays there while the chip could read it or replay a read of it.
 //
 // # Changes

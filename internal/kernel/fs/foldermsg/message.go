@@ -59,10 +59,20 @@ type Stat struct {
 	Xattrs image.Xattrs
 	// Content names the bytes of a regular file in this Version. It is zero if it is empty, or they have not been fetched.
 	Content image.Hash
+	Pack    Pack
 	// Holes is how many whole blocks of a regular file take no room. If any do, Gaps says where Content has only zeros.
 	Holes int64
 	Gaps  Gaps
 }
+
+// A Pack goes with a Content. Unless it is zero, the store does not have those bytes by their own name, but within another file.
+type Pack struct {
+	Name       image.Hash
+	Page, Size uint32
+}
+
+// Offset is where they begin. Only zeros follow them in their last page.
+func (p Pack) Offset() int64 { return int64(p.Page) * image.PageSize }
 
 // Serve offers to serve a folder. It is the first message of its attachment.
 type Serve struct {
