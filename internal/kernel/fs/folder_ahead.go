@@ -10,7 +10,7 @@ import (
 
 const (
 	// A walk is leastWalk waits, with no more than scanGap from one to the next, and lasts until it has paused for walkGap.
-	leastWalk, walkGap = 8, 5 * scanGap
+	leastWalk, walkGap = 4, 5 * scanGap
 	// Each later wait looks twice as far ahead, from leastAhead directories up to mostAhead, and at no more than namesAhead of their names.
 	leastAhead, mostAhead, namesAhead = 16, 256, 1024
 )
@@ -103,7 +103,8 @@ func (a *lookahead) beneath(dir node.Name, after uint64) {
 // offerAhead has the first of what a walk will open in a directory retained.
 func (g *gateway) offerAhead(n *node.Node, f *folder, dir node.Name) {
 	if sh := part.Of(n).shards.Look(dir); sh != nil && g.isDirectory(dir) {
-		if g.offer(n, f, dir, sh.slots.added, func(e Entry) bool { return e.isDir() || f.walk.reads && e.Type == abi.S_IFREG }) {
+		reads := f.walk.reads && f.retention.hasRoomAhead()
+		if g.offer(n, f, dir, sh.slots.added, func(e Entry) bool { return e.isDir() || reads && e.Type == abi.S_IFREG }) {
 			g.send(n, f)
 		}
 	}

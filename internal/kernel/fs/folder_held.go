@@ -17,7 +17,7 @@ import (
 // where it has gone, and serves for reads and writes if it has gone altogether.
 //
 // An open or a chdir waits for that (folder_open.go), and the gateway is told of a close at once (folder_linger.go). Of a retained file, a running program or a mount, a
-// kernel tells only when it has had that for a moment, or before output, by which the host could learn of it.
+// kernel tells only when it has had that for a moment. Of the last two it also tells before output, by which the host could learn of them.
 
 func init() { codec.Register(tellHeld{}, (*heldTimer)(nil), (*tracer)(nil), (*holder)(nil)) }
 
@@ -34,8 +34,9 @@ func (a openFile) compare(b openFile) int {
 type openFiles struct {
 	counts map[openFile]int32
 	// untold are those that their gateways do not know to be open.
-	untold   map[openFile]bool
-	hasTimer bool
+	untold map[openFile]bool
+	// unretained says that one of those may not be retained. The end of a retention has them all told.
+	unretained, hasTimer bool
 }
 
 var openFilesPart = node.NewPart(func(*node.Node) *openFiles {
@@ -59,6 +60,7 @@ func countOpen(n *node.Node, r *Ref, more int32) {
 	case wasOpen:
 		n.Tell(file.folder.Gateway, tellHeld{Folder: file.folder.Number, Closed: []node.Name{file.inode}})
 	default:
+		o.unretained = o.unretained || !isRetained(n, r)
 		if o.untold[file] = true; !o.hasTimer {
 			o.hasTimer = true
 			n.Spawn(&heldTimer{n.Now() + usualDelay})
@@ -77,10 +79,17 @@ func (r *heldTimer) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// TellOpenFiles has the servers of live folders hold the files that are open on this kernel. It goes before a write of output.
+// TellBeforeOutput is TellOpenFiles, unless the servers have descriptors of them all already.
+func TellBeforeOutput(n *node.Node) {
+	if openFilesPart.Of(n).unretained {
+		TellOpenFiles(n)
+	}
+}
+
+// TellOpenFiles has the servers of live folders hold the files that are open on this kernel.
 func TellOpenFiles(n *node.Node) {
 	o := openFilesPart.Of(n)
-	if len(o.untold) == 0 {
+	if o.unretained = false; len(o.untold) == 0 {
 		return
 	}
 	files, tell := slices.SortedFunc(maps.Keys(o.untold), openFile.compare), tellHeld{}

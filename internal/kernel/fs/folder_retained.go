@@ -38,6 +38,8 @@ type retention struct {
 	kernels node.Set
 	// most bounds the files. It falls once they have filled the server, since room comes back only after a recall.
 	most int
+	// ungranted counts the files of the batches that no kernel has been told of.
+	ungranted int
 }
 
 // A retainedBatch is the files of one offer. Only those that its retention has for it still count.
@@ -56,6 +58,9 @@ func (r *retention) has(file node.Name) bool {
 	return leaving || r.files[file] != nil
 }
 
+// hasRoomAhead keeps what is offered ahead of a walk from pushing out what is in use, or is nearer. find runs far ahead of the cat that it feeds.
+func (r *retention) hasRoomAhead() bool { return r == nil || r.ungranted < r.most/2 }
+
 func (r *retention) filesOf(b *retainedBatch) []node.Name {
 	return slices.DeleteFunc(slices.Clone(b.files), func(file node.Name) bool { return r.files[file] != b })
 }
@@ -63,6 +68,7 @@ func (r *retention) filesOf(b *retainedBatch) []node.Name {
 func (r *retention) remove(file node.Name) {
 	b := r.files[file]
 	delete(r.files, file)
+	r.ungranted -= count(len(b.kernels) == 0)
 	if b.left--; b.left == 0 {
 		r.batches = slices.DeleteFunc(r.batches, func(other *retainedBatch) bool { return other == b })
 	}
@@ -90,9 +96,10 @@ func (g *gateway) offerAround(n *node.Node, f *folder, file Ref) {
 		return
 	}
 	first := sh.firstAfter(sl.position-1) / retainedAtOnce * retainedAtOnce
-	if g.offer(n, f, at.Dir, sh.slots.added[first:], func(e Entry) bool { return e.Type == sl.entry.Type }) && f.walk.underWay(n) {
-		f.walk.reads = f.walk.reads || !sl.entry.isDir()
-		g.noteWait(n, f, Ref{file.Volume, at.Dir})
+	if g.offer(n, f, at.Dir, sh.slots.added[first:], func(e Entry) bool { return e.Type == sl.entry.Type }) {
+		if f.walk.reads = f.walk.reads || !sl.entry.isDir(); f.walk.underWay(n) {
+			g.noteWait(n, f, Ref{file.Volume, at.Dir})
+		}
 	}
 }
 
@@ -130,6 +137,7 @@ func (g *gateway) offer(n *node.Node, f *folder, dir node.Name, names []position
 	for _, file := range b.files {
 		r.files[file] = b
 	}
+	r.ungranted += b.left
 	b.question = g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Hold{Question: number, Retain: offer} })
 	return true
 }
@@ -192,6 +200,9 @@ func (g *gateway) retainedWith(t *node.Task, f *folder, file node.Name, waits bo
 		return nil, g.changed.Wait(t)
 	} else if b.question != nil {
 		return nil, nil
+	}
+	if len(b.kernels) == 0 {
+		r.ungranted -= b.left
 	}
 	b.kernels.Add(t.From)
 	r.kernels.Add(t.From)

@@ -356,7 +356,7 @@ func wrote(c *Call, to caps.Cap, count int, err error) {
 func mayBeOutput(write handler) handler {
 	return func(c *Call) (uint64, error) {
 		if fd := c.Int(0); fd == 1 || fd == 2 {
-			fs.TellOpenFiles(c.Node)
+			fs.TellBeforeOutput(c.Node)
 		}
 		return write(c)
 	}

@@ -143,9 +143,6 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 		}
 		return s.queueListing(ctx, refusal)
 	}
-	if listing.Whole {
-		s.noteListed(d)
-	}
 	listing.Question = m.Question
 	s.addPrograms(listing)
 	listings := []foldermsg.Listing{listing}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/image"
 )
 
 // A fetch costs a round trip and several waits for the disk, however few bytes it brings. So a job that reads many files is given
@@ -18,109 +19,125 @@ import (
 const (
 	// plainFetches is how many come first with no neighbours.
 	plainFetches = 4
-	// The other three bound the neighbours of one fetch. There are never more than four for each fetch so far.
-	mostNeighbours, neighbourSize, neighbourhoodSize = 256, 256 << 10, 4 << 20
+	// The other three bound the neighbours of one fetch. So does the number of fetches so far: see renew.
+	mostNeighbours, neighbourSize, neighbourhoodSize = 1024, 256 << 10, 8 << 20
 )
 
-// A neighbourhood is what is left of the bounds of one fetch.
+// A neighbourhood is what goes with some fetches.
 type neighbourhood struct {
-	files int
-	bytes int64
+	*server
+	// These are what is left of its bounds.
+	files, visits int
+	bytes         int64
+	// looks have its files, and listings the directories that were listed to find those.
+	looks    []look
+	listings []foldermsg.Listing
 }
 
+// renew gives it the bounds of one fetch. They grow with the square of the fetches so far.
+func (n *neighbourhood) renew() {
+	n.files, n.visits, n.bytes = min(n.fetches*max(4, n.fetches/2), mostNeighbours), mostNeighbours, neighbourhoodSize
+}
+
+func (n *neighbourhood) isFull() bool { return n.files <= 0 || n.visits <= 0 || n.bytes <= 0 }
+
 // fetchNeighbours gives the chip the bytes of some files, if those are small, and of those whose names follow them, with one wait for the disk.
-// For a job that walks the tree, it goes on in and beneath the directories that were listed last.
+// For a job that walks the tree, it goes on in the order of a walk.
 func (s *server) fetchNeighbours(ctx context.Context, questions []foldermsg.Fetch) error {
 	if s.fetches += len(questions); s.fetches <= plainFetches || s.folder.Sparse {
 		return nil
 	}
-	var room neighbourhood
-	var looks []look
-	add := func(d *directory, first string) {
-		if slices.ContainsFunc(looks, func(l look) bool { return l.dir == d }) {
-			return
-		}
-		if names := s.unfetchedFrom(d, first, &room); len(names) > 0 {
-			looks = append(looks, look{d, scope{names: names, all: true}})
-		}
-	}
-	walks := false
+	n, walkedTo := &neighbourhood{server: s}, ""
 	for _, q := range questions {
 		if d := s.dirs[cmp.Or(q.File.Dir, s.folder.Top)]; d != nil {
-			room, walks = neighbourhood{min(4*s.fetches, mostNeighbours), neighbourhoodSize}, walks || q.Walks
-			add(d, path.Base(q.File.Path))
-		}
-	}
-	var listings []foldermsg.Listing
-	for walks && len(s.listed) > 0 && room.files > 0 && room.bytes > 0 {
-		next := s.listed[len(s.listed)-1]
-		s.listed = s.listed[:len(s.listed)-1]
-		if next.told == nil {
-			var listing foldermsg.Listing
-			if next, listing = s.listSmall(next); next == nil {
-				continue
-			}
-			listings, room.files = append(listings, listing), room.files-1
-		}
-		add(next, "")
-		for _, name := range slices.Sorted(maps.Keys(next.subdirs)) {
-			if id := next.told[name].id; s.dirs[id] == nil {
-				s.noteListed(&directory{id: id, path: path.Join(next.path, name)})
+			n.renew()
+			if n.add(d, path.Base(q.File.Path)); q.Walks {
+				walkedTo = q.File.Path
 			}
 		}
 	}
-	if len(listings) == 0 && (len(looks) == 0 || len(looks) == 1 && len(looks[0].names) < 2) {
+	if top := s.dirs[s.folder.Top]; top != nil && walkedTo != "" {
+		n.walkOn(top, walkedTo)
+	}
+	if len(n.listings) == 0 && (len(n.looks) == 0 || len(n.looks) == 1 && len(n.looks[0].names) < 2) {
 		return nil
 	}
-	bare := len(listings)
-	listings = append(listings, s.lookAt(looks)...)
-	s.addContents(ctx, listings[bare:], neighbourSize)
-	return cmp.Or(s.noteRestless(ctx), s.sendListings(ctx, listings))
+	filled := s.lookAt(n.looks)
+	s.addContents(ctx, filled, neighbourSize)
+	return cmp.Or(s.noteRestless(ctx), s.sendListings(ctx, append(n.listings, filled...)))
 }
 
-// listSmall returns nil unless a directory is still unknown to the chip, and cheap to list. The caller must send the listing.
-func (s *server) listSmall(wanted *directory) (*directory, foldermsg.Listing) {
+// walkOn adds what follows a path from a directory, or with "" all that is beneath that. It goes into no other hidden directory.
+func (n *neighbourhood) walkOn(d *directory, after string) {
+	first, rest, _ := strings.Cut(after, "/")
+	if below := n.dirs[d.told[first].id]; below != nil && rest != "" {
+		n.walkOn(below, rest)
+	}
+	if n.visits--; n.isFull() {
+		return
+	}
+	n.add(d, first)
+	for _, name := range slices.Sorted(maps.Keys(d.subdirs)) {
+		if name <= first && rest != "" || name[0] == '.' {
+			continue
+		} else if n.isFull() {
+			return
+		}
+		id, at := d.told[name].id, path.Join(d.path, name)
+		if n.dirs[id] == nil {
+			n.listSmall(id, at)
+		}
+		if below := n.dirs[id]; below != nil && below.path == at { // what has been told may have a cycle
+			n.walkOn(below, "")
+		}
+	}
+}
+
+// listSmall lists a directory that is unknown to the chip, if that is cheap.
+func (n *neighbourhood) listSmall(id foldermsg.FileID, at string) {
 	const most = 32 << 10
-	dir, err := s.openKnown(wanted.path, wanted.id)
+	n.files--
+	dir, err := n.openKnown(at, id)
 	if err != nil {
-		return nil, foldermsg.Listing{}
+		return
 	}
 	defer dir.close()
-	if s.dirs[wanted.id] != nil || dir.size() > most || !s.systems.of(dir.status).local {
-		return nil, foldermsg.Listing{}
+	if dir.size() > most || !n.systems.of(dir.status).local {
+		return
 	}
-	d := s.track(dir, wanted.path)
-	listing, err := s.compare(d, dir, scope{})
-	if err != nil {
-		return nil, foldermsg.Listing{}
-	}
-	return d, listing
-}
-
-// noteListed is for a directory in which a job may be about to read. One that has not been listed has only its id and path.
-func (s *server) noteListed(d *directory) {
-	const most = 1024
-	if !strings.Contains("/"+d.path, "/.") {
-		s.listed = append(s.listed[max(0, len(s.listed)+1-most):], d)
+	if listing, err := n.compare(n.track(dir, at), dir, scope{}); err == nil {
+		n.listings = append(n.listings, listing)
 	}
 }
 
-// unfetchedFrom lists small files from a name on, and then from the first. It leaves out hidden ones, which often hold secrets.
-func (s *server) unfetchedFrom(d *directory, first string, room *neighbourhood) (names []string) {
+// isOnChip is a guess. The chip drops what jobs have written when the folder is idle.
+func (s *server) isOnChip(told summary) bool {
+	known := s.copies[told.id]
+	return sameWrites(known.version, told.version) && (known.content != image.Hash{} || known.version.Ctime >= s.idleAt)
+}
+
+// add takes the small files of a directory from a name on, and then from the first. It leaves out hidden ones, which often hold secrets.
+func (n *neighbourhood) add(d *directory, first string) {
+	if slices.ContainsFunc(n.looks, func(l look) bool { return l.dir == d }) {
+		return
+	}
 	if len(d.sorted) != len(d.told) { // a list that is out of date only makes a worse choice
 		d.sorted = slices.Sorted(maps.Keys(d.told))
 	}
+	var names []string
 	start, _ := slices.BinarySearch(d.sorted, first)
-	for i := 0; i < min(len(d.sorted), 4*mostNeighbours) && room.files > 0 && room.bytes > 0; i++ {
+	for i := 0; i < min(len(d.sorted), 4*mostNeighbours) && !n.isFull(); i++ {
 		name := d.sorted[(start+i)%len(d.sorted)]
 		told := d.told[name]
-		size, known := told.version.Size, s.copies[told.id]
-		if told.mode&unix.S_IFMT != unix.S_IFREG || size == 0 || size > neighbourSize || sameWrites(known.version, told.version) {
+		size := told.version.Size
+		if told.mode&unix.S_IFMT != unix.S_IFREG || size == 0 || size > neighbourSize || n.isOnChip(told) {
 			continue
 		}
 		if name == first || !strings.HasPrefix(name, ".") {
-			names, room.files, room.bytes = append(names, name), room.files-1, room.bytes-size
+			names, n.files, n.bytes = append(names, name), n.files-1, n.bytes-size
 		}
 	}
-	return names
+	if len(names) > 0 {
+		n.looks = append(n.looks, look{d, scope{names: names, all: true}})
+	}
 }

@@ -108,8 +108,8 @@ type session struct {
 	protected     map[event]bool                  // the files that the chip has been told it cannot write, because of the guard
 	recent        []event                         // names: see noteUse
 	given         []event                         // the same for files that were fetched unasked, whose use the server never hears of
-	listed        []*directory                    // see noteListed
 	fetches       int                             // since it was last idle
+	idleAt        int64                           // when that was
 	handles       handles
 	views         map[foldermsg.FileID]*view
 	packs         map[image.Hash]bool // see hasCopy
@@ -389,7 +389,13 @@ func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan ar
 	if next.err != nil || next.more || len(arrivals) > 0 {
 		return next.err
 	}
-	return s.sendKept(ctx)
+	if err := s.sendKept(ctx); err != nil {
+		return err
+	}
+	if c, is := next.message.(foldermsg.Change); is && c.Awaited { // its own events, which the next would have to look at first
+		return s.reportEvents(ctx)
+	}
+	return nil
 }
 
 func (s *server) handle(ctx context.Context, message any) error {
@@ -510,7 +516,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 }
 
 func (s *server) becomeIdle() error {
-	s.idle, s.recent, s.listed, s.fetches = true, nil, nil, 0
+	s.idle, s.recent, s.fetches, s.idleAt = true, nil, 0, time.Now().UnixNano()
 	clear(s.inUse)
 	s.dropViews()
 	clear(s.unlinked)
