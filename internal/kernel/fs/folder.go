@@ -27,7 +27,7 @@ import (
 // up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
-// folder_open.go, folder_retained.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,
+// folder_open.go, folder_retained.go, folder_kept.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,
 // folder_blocked.go what follows a server's loss, and folder_absence.go what follows a server's return.
 
 func init() {
@@ -118,6 +118,8 @@ type folder struct {
 	holds   map[node.Name]*holder
 	holders []*holder
 	tracing int
+	// keepers are the kernels that may keep each file: see folder_kept.go.
+	keepers map[node.Name]node.Set
 	// closed has the files that linger, the oldest first.
 	closed         []closedFile
 	hasLingerTimer bool
@@ -196,7 +198,7 @@ func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 		name: name, number: g.lastNumber, journal: journal{name: n.Random()},
 		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
 		held: map[node.Name]int{}, holds: map[node.Name]*holder{}, terms: map[uint32]foldermsg.Terms{}, offers: map[machine.Peer]*offer{},
-		anchors: map[uint32]node.ID{}, followed: map[node.Name]bool{},
+		anchors: map[uint32]node.ID{}, followed: map[node.Name]bool{}, keepers: map[node.Name]node.Set{},
 	}
 	top := &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR | 0o700, Links: 2}
 	if f.top = g.recognise(f, top); f.top == (node.Name{}) {

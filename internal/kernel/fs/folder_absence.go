@@ -228,6 +228,7 @@ func lastRead(list []mountRead, mount uint32) int64 {
 type takeReads struct{}
 
 func (takeReads) Serve(t *node.Task) (any, error) {
+	stopKeepingFor(t.Node, t.From)
 	TellOpenFiles(t.Node)
 	return readLogPart.Of(t.Node).take(t.From), nil
 }

@@ -33,6 +33,7 @@ func (a openFile) compare(b openFile) int {
 
 type openFiles struct {
 	counts map[openFile]int32
+	kept   map[openFile]*keptFile
 	// untold are those that their gateways do not know to be open.
 	untold map[openFile]bool
 	// unretained says that one of those may not be retained. The end of a retention has them all told.
@@ -40,7 +41,7 @@ type openFiles struct {
 }
 
 var openFilesPart = node.NewPart(func(*node.Node) *openFiles {
-	return &openFiles{counts: map[openFile]int32{}, untold: map[openFile]bool{}}
+	return &openFiles{counts: map[openFile]int32{}, kept: map[openFile]*keptFile{}, untold: map[openFile]bool{}}
 })
 
 // countOpen follows each hold of a file and its end, in any volume.
@@ -144,6 +145,7 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 	for _, file := range tell.Closed {
 		if f.held[file]--; f.held[file] == 0 {
 			delete(f.held, file)
+			delete(f.keepers, file)
 			if changed = append(changed, file); !g.linger(n, f, file) {
 				told = append(told, file)
 			}

@@ -32,11 +32,14 @@ func (f *folder) isLingering(file node.Name) bool {
 	return slices.ContainsFunc(f.closed, func(c closedFile) bool { return c.name == file })
 }
 
+func (g *gateway) mayLinger(f *folder, file *hostFile) bool {
+	return !f.name.Sparse && f.mounts > 0 && f.isPresent() && file.isRegular() && g.isIn(f, file) && !file.mapped
+}
+
 // linger follows the last close of a file, and reports whether the server need not be told yet.
 func (g *gateway) linger(n *node.Node, f *folder, name node.Name) bool {
 	file, h := g.files.Look(name), f.holds[name]
-	if f.name.Sparse || f.mounts == 0 || !f.isPresent() || file == nil || !file.isRegular() || !g.isIn(f, file) || file.mapped ||
-		h == nil || h.done && (!h.mayLinger || h.refusal(name) != nil) || !n.Switches.Use(tuning.LateCloses) {
+	if file == nil || !g.mayLinger(f, file) || h == nil || h.done && (!h.mayLinger || h.refusal(name) != nil) || !n.Switches.Use(tuning.LateCloses) {
 		return false
 	}
 	if f.closed = append(f.closed, closedFile{name, n.Now()}); len(f.closed) > mostLingering {

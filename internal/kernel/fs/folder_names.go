@@ -30,7 +30,7 @@ type nameChange struct {
 
 	flush         node.Ask
 	flushDoomed   node.Ask
-	links         node.Round
+	kept, links   node.Round
 	number        uint64
 	done, settled bool
 	errno         abi.Errno
@@ -101,6 +101,14 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	// The server must know who has a file open before that loses its name.
 	if c.op != foldermsg.Create && g.unretain(n, moved.Inode, c.entries[1].Inode) {
 		return g.changed.Wait(t)
+	}
+	if c.kept.Len() == 0 {
+		for _, keeping := range g.folders {
+			keeping.recallKept(t, &c.kept, c.doomed())
+		}
+	}
+	if err := c.kept.Wait(); err != nil {
+		return err
 	}
 	// Once it has no name, only the servers that hold it can change it.
 	if doomed := c.doomed(); c.flushDoomed.Begun() || f != nil && f.writers[doomed.Home] != 0 && g.isHeldApartFrom(f, doomed) {

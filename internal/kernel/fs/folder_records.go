@@ -69,6 +69,8 @@ type hostFile struct {
 	// reads and opens have the last of each mount.
 	reads, opens []mountRead
 	sharing      sharing
+	// reopens counts its opens for writing, up to leastReopens.
+	reopens uint8
 	// offerAfter is when a server may next be asked to retain it.
 	offerAfter int64
 	// spared says that its home has found it nameless and unused while it was held. An open tells the gateway first, and would

@@ -124,6 +124,7 @@ type syncFolder struct {
 
 	folder    *folder
 	gathering gathering
+	kept      node.Round
 	gathered  bool
 	holders   []*holder
 	through   uint64
@@ -143,6 +144,14 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 		return nil, nil
 	}
 	f, j := r.folder, &r.folder.journal
+	if !r.gathered && r.Depth == Final && r.kept.Len() == 0 {
+		for _, file := range slices.SortedFunc(maps.Keys(f.keepers), compareInodes) {
+			f.recallKept(t, &r.kept, file)
+		}
+	}
+	if err := r.kept.Wait(); err != nil {
+		return nil, err
+	}
 	if !r.gathered && !r.Volume.ReadOnly {
 		if err := r.gathering.step(t, f); err != nil {
 			return nil, err

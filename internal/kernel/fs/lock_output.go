@@ -3,6 +3,7 @@ package fs
 import (
 	"slices"
 
+	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
@@ -12,9 +13,23 @@ import (
 // takes the file's turn, so that a client which is stopped holds up no other lock. A change by a path waits likewise, since
 // a name may be a lock too, or a sign that the output is whole.
 
+func init() { codec.Register(NoOutput) }
+
 // AwaitOutput is served at the home of a job's name. It is answered once the job's client, if it has one, has written the
-// output so far, and says whether the job may have printed more by then. One that restarts fails with ERESTARTNOINTR to let a signal in. Package job sets it.
+// output so far, with an OutputLeft. One that restarts fails with ERESTARTNOINTR to let a signal in. Package job sets it.
 var AwaitOutput func(job node.Name, how Awaiting) node.Request
+
+// An OutputLeft says what a job's client has yet to write, as that wait ends.
+type OutputLeft uint8
+
+const (
+	// NoOutput is left.
+	NoOutput OutputLeft = iota
+	// UnawaitedOutput may be, since the job has no client, or one that lags.
+	UnawaitedOutput
+	// LaterOutput may have been printed during the wait.
+	LaterOutput
+)
 
 // Awaiting says what ends that wait sooner.
 type Awaiting struct {
@@ -51,9 +66,13 @@ func (p *Path) awaitOutput(t *node.Task) error {
 	if p.purpose != toChange || p.stage != atName || p.dir.Volume.Kind != Live || job == (node.Name{}) {
 		return nil
 	}
-	round := &p.progress().printed
+	more := p.progress()
+	round := &more.printed
 	if round.Len() == 0 {
-		round.Ask(t, job.Home, AwaitOutput(job, Awaiting{Restarts: true}))
+		if more.wasSilent = more.wasSilent || useSilence(t.Node, job) == NoOutput; more.wasSilent {
+			return nil
+		}
+		round.Ask(t, job.Home, &awaitSilence{Job: job, ForPath: true})
 	}
 	if err := round.Wait(); err != nil {
 		return err

@@ -8,8 +8,8 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// A change through a descriptor or a mapping of a folder's file waits for the job's earlier output, as one by a path does (lock_output.go).
-// But writes are many. So the anchor grants a kernel the job's silence, which says that the client has written all, and a print recalls that.
+// A change of a folder waits for the job's earlier output, by a descriptor, a mapping or a path (lock_output.go).
+// But changes are many. So the anchor grants a kernel the job's silence, which says that the client has written all, and a print recalls that.
 // spec/silence is the model.
 //
 // Invariant: when a print takes effect, no kernel has the job's silence, and each file that the job's mappings could store to is write-protected.
@@ -18,8 +18,9 @@ func init() {
 	codec.Register((*awaitSilence)(nil), silenceGrant{}, (*endSilence)(nil), (*silenceTimer)(nil), silenceLapsed{}, (*silenceRecall)(nil), (*hushTimer)(nil), (*protectFile)(nil))
 }
 
-// silenceTerm is how long a grant lasts. So a print waits for no kernel that the job has long left.
-const silenceTerm = flushPeriod
+// silenceTerm is how long a grant lasts. So a print waits for no kernel that the job has long left. One that has left NoOutput
+// lasts for silenceInUse from its last use, since a script may do little but wait for its compilers.
+const silenceTerm, silenceInUse = flushPeriod, node.Second
 
 // Beside a thread that prints without rest there would be no grant, and each write would wait for the client. So those two take turns: prints
 // wait for up to longestHush while the client catches up, and for writersTurn from the grant. That only delays prints, as the model may.
@@ -38,7 +39,8 @@ var silencesPart = node.NewPart(func(*node.Node) *silences {
 type heldSilence struct {
 	// serial is 0 once the grant is ending.
 	serial uint64
-	whole  bool
+	left   OutputLeft
+	until  int64
 	ending int // counts the endSilences that are under way
 	// stored are the files, homed here, that have been unprotected under it.
 	stored []node.Name
@@ -61,11 +63,18 @@ func (o *opened) awaitOutput(t *node.Task, ask *node.Ask) error {
 }
 
 func (o *opened) mustAwaitOutput(n *node.Node) bool {
-	if o.Printer == (node.Name{}) {
-		return false
+	return o.Printer != node.Name{} && useSilence(n, o.Printer) == LaterOutput
+}
+
+// useSilence returns what this kernel knows to be left of a job's output.
+func useSilence(n *node.Node, job node.Name) OutputLeft {
+	held := silencesPart.Of(n).held[job]
+	if held == nil {
+		return LaterOutput
+	} else if held.left == NoOutput {
+		held.until = n.Now() + silenceInUse
 	}
-	held := silencesPart.Of(n).held[o.Printer]
-	return held == nil || !held.whole
+	return held.left
 }
 
 // storerOf returns the job whose mappings an edit lets store to a folder's file, or zero.
@@ -88,7 +97,7 @@ func (r *update) admitStores(n *node.Node) *awaitSilence {
 		return nil
 	}
 	held := silencesPart.Of(n).held[job]
-	if held == nil || held.serial == 0 || !held.whole && !r.live.awaitedOutput {
+	if held == nil || held.serial == 0 || held.left == LaterOutput && !r.live.awaitedOutput {
 		r.live.awaitedOutput = true
 		return &awaitSilence{Job: job, Stores: true}
 	}
@@ -103,6 +112,8 @@ type awaitSilence struct {
 	Job node.Name
 	// Stores says that it is for a mapping. That cannot begin again, and needs a grant in any case, so as to hear of the next print.
 	Stores bool
+	// ForPath has it wait for a client that lags, and hush no print.
+	ForPath bool
 
 	output node.Ask
 	late   bool
@@ -112,11 +123,11 @@ type awaitSilence struct {
 
 func (r *awaitSilence) Serve(t *node.Task) (any, error) {
 	n, all := t.Node, silencesPart.Of(t.Node).given
-	ahead, err := node.Do[bool](t, &r.output, n.ID, AwaitOutput(r.Job, Awaiting{Restarts: !r.Stores, UnlessLagging: true}))
-	given := all[r.Job]
+	left, err := node.Do[OutputLeft](t, &r.output, n.ID, AwaitOutput(r.Job, Awaiting{Restarts: !r.Stores, UnlessLagging: !r.ForPath}))
+	given, ahead := all[r.Job], left == LaterOutput
 	recalling := given != nil && given.recalling
 	switch {
-	case err != nil, !r.Stores && (ahead && r.hushed || recalling):
+	case err != nil, r.ForPath && left != NoOutput, !r.Stores && (ahead && r.hushed || recalling):
 		return nil, err
 	case recalling:
 		r.late = true
@@ -134,7 +145,10 @@ func (r *awaitSilence) Serve(t *node.Task) (any, error) {
 		n.Spawn(&hushTimer{job: r.Job})
 	}
 	given.serials[t.From] = n.NewName().Serial
-	return silenceGrant{r.Job, given.serials[t.From], !ahead && !r.late}, nil
+	if r.late {
+		left = LaterOutput
+	}
+	return silenceGrant{r.Job, given.serials[t.From], left}, nil
 }
 
 // A hushTimer lets the prints go on.
@@ -162,8 +176,7 @@ func (g *givenSilence) endIfUnused(all map[node.Name]*givenSilence, job node.Nam
 type silenceGrant struct {
 	Job    node.Name
 	Serial uint64
-	// Whole says that no output is left to write.
-	Whole bool
+	Left   OutputLeft
 }
 
 func (g silenceGrant) Install(n *node.Node) {
@@ -171,8 +184,10 @@ func (g silenceGrant) Install(n *node.Node) {
 	if all[g.Job] == nil {
 		all[g.Job] = new(heldSilence)
 	}
-	all[g.Job].serial, all[g.Job].whole = g.Serial, g.Whole
-	n.Spawn(&silenceTimer{grant: silenceLapsed{g.Job, g.Serial}, at: n.Now() + silenceTerm})
+	held := all[g.Job]
+	held.serial, held.left, held.until = g.Serial, g.Left, n.Now()+silenceTerm
+	useSilence(n, g.Job)
+	n.Spawn(&silenceTimer{grant: silenceLapsed{g.Job, g.Serial}})
 }
 
 // endSilence takes a kernel's grant away.
@@ -189,7 +204,7 @@ func (r *endSilence) Serve(t *node.Task) (any, error) {
 		if r.held = all[r.Job]; r.held == nil {
 			return nil, nil
 		}
-		r.held.serial, r.held.whole, r.held.ending = 0, false, r.held.ending+1
+		r.held.serial, r.held.left, r.held.ending = 0, LaterOutput, r.held.ending+1
 		for _, file := range r.held.stored {
 			r.round.Ask(t, t.Node.ID, &protectFile{file: file})
 		}
@@ -226,17 +241,17 @@ func (r *protectFile) Serve(t *node.Task) (any, error) {
 
 type silenceTimer struct {
 	grant silenceLapsed
-	at    int64
 	end   node.Ask
 }
 
 func (r *silenceTimer) Serve(t *node.Task) (any, error) {
 	n, job := t.Node, r.grant.Job
-	if n.Now() < r.at {
-		return nil, t.WakeAt(r.at)
-	}
-	if held := silencesPart.Of(n).held[job]; !r.end.Begun() && (held == nil || held.serial != r.grant.Serial) {
+	switch held := silencesPart.Of(n).held[job]; {
+	case r.end.Begun():
+	case held == nil || held.serial != r.grant.Serial:
 		return nil, nil
+	case n.Now() < held.until:
+		return nil, t.WakeAt(held.until)
 	}
 	if err := r.end.Do(t, n.ID, &endSilence{Job: job}); err != nil {
 		return nil, err

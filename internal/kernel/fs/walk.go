@@ -105,6 +105,7 @@ type progress struct {
 	detour      *detour
 	aliases     *aliasSearch
 	printed     node.Round
+	wasSilent   bool // in the place of that
 	followed    bool // open is set
 	opensAtHome bool // the file has turned out to be a program
 	holdsMoves  bool // the rename has met errMoves

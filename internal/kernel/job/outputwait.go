@@ -25,19 +25,28 @@ type awaitingOutput struct {
 
 func (a *awaitingOutput) Serve(t *node.Task) (any, error) {
 	if j := part.Of(t.Node).named[a.Job]; j == nil || a.How.UnlessLagging && j.outputIsLagging() {
-		return false, nil
+		return fs.UnawaitedOutput, nil
 	} else if a.wait.step(t, j) == nil {
-		return j.isAheadOfClient(), nil
+		return j.outputLeft(), nil
 	} else if a.How.Restarts && a.grace.isSpent(t) {
 		return nil, abi.ERESTARTNOINTR
 	}
 	return nil, node.ErrWait
 }
 
-// isAheadOfClient reports whether the job may have printed something that its client has yet to write.
-func (j *job) isAheadOfClient() bool {
+func (j *job) outputLeft() fs.OutputLeft {
 	tr := j.streams.transcript
-	return tr.reader != nil && j.stage <= draining && (j.streams.stdout.showing || tr.reader.delivery.written != tr.ends())
+	var written [message.Streams]int64
+	if tr.reader != nil {
+		written = tr.reader.delivery.written
+	}
+	switch {
+	case !j.streams.stdout.showing && written == tr.ends():
+		return fs.NoOutput
+	case tr.reader == nil || j.stage > draining:
+		return fs.UnawaitedOutput
+	}
+	return fs.LaterOutput
 }
 
 // mayPrint returns nil if a guest's call may add to the output in this step, and otherwise ErrWait.
