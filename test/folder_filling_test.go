@@ -34,6 +34,16 @@ func TestAReadOnlyTreeIsUnpackedByAUserWhoIsNotRoot(t *testing.T) {
 	}
 }
 
+func TestAJobMovesOnlyItsOwnReadOnlyDirectoryToAnotherParent(t *testing.T) {
+	t.Parallel()
+	needUserNamespaces(t)
+	dir := folderWith(t, "mkdir to; mkdir -m 555 shut")
+	const job = "mkdir -m 555 own filled; mv own to; fails mv shut to; fails mv shut filled; mv to/own filled; mv shut still"
+	t.Cleanup(func() { onHost(t, dir, "chmod -R u+w .") })
+	run(t, boundByModes(t, temporaryMachine(t).command(t, job, "--dir", dir)))
+	expect(t, "the read-only directories", onHost(t, dir, "find . -perm 555 | sort | xargs"), "./filled ./filled/own ./still\n")
+}
+
 func TestTheCopyOfAReadOnlyFileKeepsItsExtendedAttributes(t *testing.T) {
 	t.Parallel()
 	dir := folderWith(t, "echo 1 >a")

@@ -138,7 +138,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		} else if err != nil {
 			return err
 		}
-		target.Fills = f.isFilled(n, Ref{c.volume, c.names[i].Dir})
+		target.Fills, target.Filled = f.isFilled(n, Ref{c.volume, c.names[i].Dir}), f.isFilled(n, Ref{c.volume, entry.files[i]})
 	}
 	entry.message.Awaited, entry.message.Stake = true, c.stake()
 	if c.op == foldermsg.Create {

@@ -87,17 +87,23 @@ func unwrapBound(err error) error {
 	return err
 }
 
-// needsOverride reports whether a change of names has read-only directories in its way, and Fills each of them.
+// needsOverride reports whether a change of names has read-only directories in its way, and may override each of them.
 func (a *attempt) needsOverride(from, to place) (needs bool) {
-	if !a.File.Fills && !a.To.Fills {
+	if !a.File.Fills && !a.To.Fills && !a.File.Filled && !a.To.Filled {
 		return false
 	}
-	if a.Op == foldermsg.Link { // which changes nothing there
-		from = place{}
-	}
-	for i, dir := range []file{from.dir, to.dir} {
-		if dir.exists() && unix.Faccessat(unix.AT_FDCWD, pathOf(dir.fd), unix.W_OK, unix.AT_EACCESS) == unix.EACCES {
-			if needs = []bool{a.File.Fills, a.To.Fills}[i]; !needs {
+	reparents := to.dir.exists() && from.dir.id != to.dir.id
+	for _, dir := range []struct {
+		changes, may bool
+		path         string
+	}{
+		{a.Op != foldermsg.Link, a.File.Fills, pathOf(from.dir.fd)},
+		{to.dir.exists(), a.To.Fills, pathOf(to.dir.fd)},
+		{reparents && from.found.isDir(), a.File.Filled, pathOf(from.dir.fd) + "/" + from.name},
+		{reparents && to.found.isDir() && a.Op == foldermsg.Exchange, a.To.Filled, pathOf(to.dir.fd) + "/" + to.name},
+	} {
+		if dir.changes && unix.Faccessat(unix.AT_FDCWD, dir.path, unix.W_OK, unix.AT_EACCESS) == unix.EACCES {
+			if needs = dir.may; !needs {
 				break
 			}
 		}

@@ -29,7 +29,8 @@ type Target struct {
 	// Dir is the directory that has the name. It is zero if it need not be checked.
 	Dir FileID
 	// Fills, in a change of names, says that Dir is read-only, and that the job may change it all the same.
-	Fills bool
+	// Filled says the same of the file, if that is a directory: a move to another parent changes its "..".
+	Fills, Filled bool
 	// Handle is 0 if nothing is there.
 	Handle Handle
 	Seen   State
