@@ -145,6 +145,9 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
+- [packs.md](packs.md): small files of a folder are stored together, and fetched in the order of a walk.
+- [reopening-a-log.md](reopening-a-log.md): what a script paid for each `>>log` in a folder.
+- [the-trip-of-a-name.md](the-trip-of-a-name.md): who wakes for a change of a name in a folder, and what is left.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
 - [live-folders.md](live-folders.md): what replaced that: a folder is cached at one gateway kernel, with names written through and bytes behind.
 - [host-races.md](host-races.md): what a job sees while the host changes its folder, and locks through a server's death.

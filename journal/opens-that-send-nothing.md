@@ -7,7 +7,7 @@ A compiler opens hundreds of headers, and zlib's `configure` spent 4.5 of its 8.
 ## What was built
 | change | rule |
 |---|---|
-| Retention (`fs/folder_retained.go`) | An open that has to wait has the server keep descriptors of up to 256 cached neighbours. Its kernel is told which. Their opens for reading send nothing, and are told of after 50 ms, before output, or when the gateway recalls them. It does so before any of them loses a name |
+| Retention (`fs/folder_retained.go`) | An open that has to wait has the server keep descriptors of up to 256 cached neighbours. Its kernel is told which. Their opens for reading send nothing, and are told of after 50 ms, or when the gateway recalls them. It does so before any of them loses a name |
 | Late closes (`fs/folder_linger.go`) | The server hears of a close up to a second late, for 32 files of a folder. An open meanwhile, for writing too, asks only the gateway |
 | Looking ahead (`fs/folder_ahead.go`) | When a walk has to wait, the gateway goes on through the tree as it last saw it. It lists up to 256 directories at once, and has retained what the walk will open there |
 | Fresh neighbours | The answer to an open grants the neighbours' attributes anew. They had been granted before they were fetched ahead, so each open asked again |
@@ -62,4 +62,4 @@ So the others are given up before the last job's status. That took 4 failures in
 ## What stays slow
 - **A change of a name.** In a profile of `tar x` and `rm -r`, the four cores were idle for three quarters of the time. The server had a quarter of the rest, and the instances most of the remainder. It is one chain of wake-ups with a sync in it, so no work on one part can halve it.
   To send the change before that sync would show a job its own `mkdir` after a loss of power. Late closes only save the two messages that nobody waited for.
-- **The first read of many small files.** Each is a file in the store and another in its spare, and each of those is synced. Sending small files in the listing would end that. But the server's three-way merge reads the old bytes from the store, and the gateway evicts only files with no pages. It was not built.
+- **The first read of many small files.** Each is a file in the store and another in its spare, and each of those is synced. Sending small files in the listing would end that. But the server's three-way merge reads the old bytes from the store, and the gateway evicts only files with no pages. [Packs](packs.md) were built instead.

@@ -67,7 +67,7 @@ Four of the fixes had each made something worse, and the first cure of one gave 
 | A program of the host's that a guest starts has pipes for its files. So it succeeds with `>/dev/full`, and its appends by name overtake those by its stdout. It does not inherit ignored signals | refused | The first is mended. The others are limits |
 | The host and a job write different bytes of one file without rest, and the server is killed: status 125, and up to six needless copies | also | Open. Nothing is lost |
 | Writing and reading in turn a file that the host keeps writing takes about 15 ms a round | 0.03 ms | Open. It is a cost of [ai7](bugs/ai7-open-files-show-appends-out-of-order.md) |
-| For a user who is not root, `mv` of a read-only directory that the job has made, to another parent, gives `EACCES` | also | Open |
+| For a user who is not root, `mv` of a read-only directory that the job has made, to another parent, gives `EACCES` | also | Mended |
 
 One alarm was true. Under `rvwmo`, `pthread_rwlock_unlock` of Debian 12's cross library loses updates, and its code does lack the fence. That of GCC 14 passes.
 

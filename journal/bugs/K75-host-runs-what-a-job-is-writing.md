@@ -19,7 +19,7 @@ An end that is late would be worse than the bug, since the host could not run wh
 - The census that `execve` takes. When it finds a writer it asks every kernel, so one that is blocked would hold up all output.
 
 **Left** It arrives as any change does, so the host can still win a race with the `open`, and the status is then 125. So it can while the folder has no server; the next is told when it has caught up.
-If the news of an exit is still between two kernels when later output passes its barrier, the program stays busy until that has arrived. The model in spec/ has not been extended.
+If the news of an exit is still between two kernels when later output passes its barrier, the program stays busy until that has arrived. `spec/writing` is the model.
 
 **Test** `TestTheHostCannotRunWhatAJobHasOpenForWriting`.
 

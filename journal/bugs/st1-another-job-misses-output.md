@@ -7,7 +7,7 @@
 **Cause.** Only a job's own processes, and its visitors, know that a name is one of its streams. A sign that goes through the folder or a lock there waits for the output. One through `/tmp`, a volume or a socket does not.
 
 **Fix.** As a job starts, each file of its folders that an output goes to lists that output, until the job is forgotten (`fs/printers.go`). Such a file's attributes are not relied on, as a restless one's are not.
-Its home has the output written and the folder checked before each read, `stat` or change of its bytes. That is the wait of `spec/aliases`, made by the home for a caller that does not know the alias. The model has one job, and was not extended.
+Its home has the output written and the folder checked before each read, `stat` or change of its bytes. That is the wait of `spec/aliases`, made by the home for a caller that does not know the alias. `spec/printers` is its model.
 
 | option | verdict, by reading |
 |---|---|

@@ -1,0 +1,15 @@
+package writing
+
+import (
+	"testing"
+
+	"rookery/spec/search/searchtest"
+)
+
+func TestProtocolHolds(t *testing.T) { searchtest.Holds(t, Check(Correct)) }
+
+func TestWrongVariantsFail(t *testing.T) {
+	for _, v := range []Variant{HastyClose, LateCount, AnyEdit, BlindBarrier} {
+		searchtest.Fails(t, Check(v))
+	}
+}
