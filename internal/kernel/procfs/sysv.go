@@ -10,8 +10,8 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// sysvFiles list the objects of System V IPC, in Linux's columns, and give its limits.
-var sysvFiles = []fixedFile{
+// sysvTables list the objects of System V IPC, in Linux's columns.
+var sysvTables = []fixedFile{
 	{"sysvipc/msg", ipcTable(sysv.Queue, queueRow,
 		"       key      msqid perms      cbytes       qnum lspid lrpid   uid   gid  cuid  cgid      stime      rtime      ctime")},
 	{"sysvipc/sem", ipcTable(sysv.Set, setRow,
@@ -19,6 +19,9 @@ var sysvFiles = []fixedFile{
 	{"sysvipc/shm", ipcTable(sysv.Segment, segmentRow,
 		"       key      shmid perms                  size  cpid  lpid nattch   uid   gid  cuid  cgid      atime      dtime      ctime"+
 			"                   rss                  swap")},
+}
+
+var sysvLimits = []fixedFile{
 	{"sys/kernel/shm_rmid_forced", constant("0")},
 	{"sys/kernel/shmall", constant(fmt.Sprint(abi.SHMALL))},
 }
@@ -26,7 +29,14 @@ var sysvFiles = []fixedFile{
 func ipcTable(kind sysv.Kind, row func(sysv.Status) string, heading string) reader {
 	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
 		objects, err := sysv.List(t, &q.Round, kind, q.Credentials)
-		lines := []string{heading}
+		if err != nil {
+			return "", err
+		}
+		var pids []*int32
+		for i := range objects {
+			pids = append(pids, objects[i].PIDs()...)
+		}
+		lines, err := []string{heading}, show(t, q, pids...)
 		for _, o := range objects {
 			o.ShowIn(q.Credentials.Users())
 			lines = append(lines, row(o))
