@@ -14,6 +14,7 @@ const (
 	Releases                    // vm/release.go: a caller gives up its copies of a range, and is not recalled
 	RangeLoans                  // vm/loan.go: a small range is lent, to be unmapped with no message
 	LastingLoans                // vm/lasting.go: a small range is lent, to be changed again and again
+	Enclosures                  // vm/enclose.go: a small range is lent with the page that points to it
 	Reserves                    // vm/reserve.go: the next part of a heap is lent
 	Vacancies                   // vm/vacancy.go: the holes around a refused address are granted
 	RemoteAtomics               // vm/remote_atomic.go: an atomic operation is done at its page's home
@@ -22,6 +23,7 @@ const (
 	ExcusedCloses               // caps/remove.go: a caller gives up a descriptor first, and is not recalled
 	Blocks                      // caps/delegate.go: a kernel is given descriptors to fill and close alone
 	BriefBlocks                 // caps/brief.go: a kernel is given those that it has just opened, to close alone
+	Escorts                     // caps/escort.go: a create sets its descriptor aside on its way to the name's shard
 	NewsOfRevokes               // caps/revoked.go: a kernel asks to be told of a revoke
 	StreamLoans                 // caps/readahead.go: a stream's bytes are lent to its reader
 	ReplyLoans                  // caps/reply.go: a reply is lent to the kernel that has just asked
@@ -81,6 +83,7 @@ var names = [count]string{
 	Releases:         "releases",
 	RangeLoans:       "range-loans",
 	LastingLoans:     "lasting-loans",
+	Enclosures:       "enclosures",
 	Reserves:         "reserves",
 	Vacancies:        "vacancies",
 	RemoteAtomics:    "remote-atomics",
@@ -89,6 +92,7 @@ var names = [count]string{
 	ExcusedCloses:    "excused-closes",
 	Blocks:           "blocks",
 	BriefBlocks:      "brief-blocks",
+	Escorts:          "escorts",
 	NewsOfRevokes:    "news-of-revokes",
 	StreamLoans:      "stream-loans",
 	ReplyLoans:       "reply-loans",
