@@ -37,7 +37,7 @@ const (
 	Scans                        // fs/scan.go: a kernel that walks a tree is granted a whole directory
 	Retention                    // fs/folder_retained.go: a folder's server keeps cached files open, so that their opens send nothing
 	LateCloses                   // fs/folder_linger.go: a folder's server goes on holding a file that has been closed
-	KeptOpens                   // fs/folder_kept.go: a file that is opened for writing again and again counts as open in between
+	KeptOpens                    // fs/folder_kept.go: a file that is opened for writing again and again counts as open in between
 	Companions                   // fs/folder_companions.go: the fetched files beside one that is read are granted with it
 	SparedGateway                // fs/folder_crowd.go: a gateway for which many write keeps programs away
 	Announcements                // fs/announce.go: a rare change of /tmp is told to its home at once
