@@ -30,7 +30,7 @@ type nameChange struct {
 
 	flush         node.Ask
 	flushDoomed   node.Ask
-	links         node.Round
+	kept, links   node.Round
 	number        uint64
 	done, settled bool
 	errno         abi.Errno
@@ -102,6 +102,14 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	if c.op != foldermsg.Create && g.unretain(n, moved.Inode, c.entries[1].Inode) {
 		return g.changed.Wait(t)
 	}
+	if c.kept.Len() == 0 {
+		for _, keeping := range g.folders {
+			keeping.recallKept(t, &c.kept, c.doomed())
+		}
+	}
+	if err := c.kept.Wait(); err != nil {
+		return err
+	}
 	// Once it has no name, only the servers that hold it can change it.
 	if doomed := c.doomed(); c.flushDoomed.Begun() || f != nil && f.writers[doomed.Home] != 0 && g.isHeldApartFrom(f, doomed) {
 		if err := c.flushDoomed.Do(t, doomed.Home, &flushFile{File: doomed}); err != nil {
@@ -130,7 +138,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		} else if err != nil {
 			return err
 		}
-		target.Fills = f.isFilled(n, Ref{c.volume, c.names[i].Dir})
+		target.Fills, target.Filled = f.isFilled(n, Ref{c.volume, c.names[i].Dir}), f.isFilled(n, Ref{c.volume, entry.files[i]})
 	}
 	entry.message.Awaited, entry.message.Stake = true, c.stake()
 	if c.op == foldermsg.Create {
