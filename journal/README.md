@@ -49,6 +49,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [shares.md](shares.md): no job ruins another: effort, fork bombs, and the gate before a detached job.
 - [the-cliff.md](the-cliff.md): the day's second state, restraint, checkpoints in pieces, and two designs that lost.
 - [halving-a-change.md](halving-a-change.md): where a change's 9 µs go, streaks of quick calls, and why it was not halved.
+- [fewer-trips.md](fewer-trips.md): enclosures, escorts and windows of 20 ms; a model of the windows, and why a close must wait.
 - [a-builds-path.md](a-builds-path.md): scripts that were parted from their logs, what one compiler leaves to the next, and what stands in the way.
 - [cheaper-builds.md](cheaper-builds.md): a batch of builds is bound by waits for its gateway; the profile at full size, and what was tried.
 
