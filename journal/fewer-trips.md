@@ -73,6 +73,11 @@ That host lost one to two cores, and its runs were near the cliff, so only the c
 
 `bursty` at an eighth, in turn on crowded cores, shows no change beyond its noise. Calls within 50 ms were 80.6% without the protocols and 83.1% with them, and 73.3 and 76.4% without the long slack for 70.3 and 81.1% with it.
 
+| what gained nothing, in two pairs each | µs a change | as it is |
+|---|---|---|
+| A process that arrives shares its table of mounts and its signals' actions with the last that came ([the patch](experiments/fewer-trips/share-on-arrival.patch)). They are 1 KB of a move's 7, and 4 KB in memory | 8.00, 8.15 | 8.01, 8.20 |
+| A paced window's slices and its gathering are longer too: 1.1 and 2 ms, for 0.7 and 1 | 8.18, 9.23 | 8.13, 9.29 |
+
 ## What was not built
 **A close that does not wait.** It is a third of the waits that are left. But the closer may tell another thread at once, and that one's open must get the freed number. So the closer or the opener has to wait.
 
