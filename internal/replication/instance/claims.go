@@ -1,10 +1,10 @@
 package instance
 
 import (
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,36 +16,59 @@ import (
 	"rookery/internal/storage/hostfile"
 )
 
-// claims is replica.Room. A claim is the length of a file with nothing in it, in a folder that the host's instances share.
+// claims is replica.Room. A claim is the name of an empty file, in a folder that the host's instances share. So one system call reads them all.
 // It counts while its instance lives: one that stays down would keep its kernels' stand-ins from ever being saved.
 // No safety rests on them: one that is lost makes a write fail later, and that is logged.
 type claims struct {
 	disk     *disk
 	dir      string
 	instance int
-	made     map[int]replica.Claim // by kernel
+	made     map[int]string // the names, by kernel
+	listing  []byte         // scratch
 	// roll is a file of which each living instance has locked the byte with its number, or -1.
 	roll int
 	tenancy
 }
 
-// parts names the file of each part of a claim.
-func parts(c *replica.Claim) map[string]*int64 {
-	return map[string]*int64{
-		".files": &c.Files, ".provisional": &c.Provisional, ".writing": &c.Writing, ".owed": &c.Owed, ".spare": &c.Spare,
-		".logs": &c.Logs, ".wanted": &c.Wanted,
+// A filedClaim is all that a name says: its numbers, with dots between them.
+type filedClaim struct {
+	maker, kernel int64
+	replica.Claim
+}
+
+func (f *filedClaim) numbers() [9]*int64 {
+	return [...]*int64{&f.maker, &f.kernel, &f.Files, &f.Provisional, &f.Writing, &f.Owed, &f.Spare, &f.Logs, &f.Wanted}
+}
+
+func (f filedClaim) name() string {
+	var name []byte
+	for _, number := range f.numbers() {
+		name = append(strconv.AppendInt(name, *number, 10), '.')
 	}
+	return string(name[:len(name)-1])
+}
+
+// claimNamed reports false for the folder's other files.
+func claimNamed(name string) (f filedClaim, _ bool) {
+	for _, number := range f.numbers() {
+		var text string
+		var err error
+		text, name, _ = strings.Cut(name, ".")
+		if *number, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return f, false
+		}
+	}
+	return f, true
 }
 
 func claimsDir(chip hostnet.Chip) string { return filepath.Join(chip.State, "claims") }
 
 // newClaims withdraws those of the instance's last process.
 func newClaims(cfg Config, disk *disk) *claims {
-	c := &claims{disk, claimsDir(cfg.Chip), cfg.ID, map[int]replica.Claim{}, -1, tenancy{chip: cfg.Chip}}
-	entries, _ := os.ReadDir(c.dir)
-	for _, e := range entries {
-		if mine, _ := filepath.Match(fmt.Sprintf("%d.k*", c.instance), e.Name()); mine {
-			os.Remove(filepath.Join(c.dir, e.Name()))
+	c := &claims{disk: disk, dir: claimsDir(cfg.Chip), instance: cfg.ID, made: map[int]string{}, roll: -1, tenancy: tenancy{chip: cfg.Chip}}
+	for _, name := range c.names() {
+		if strings.HasPrefix(name, strconv.Itoa(c.instance)+".") {
+			os.Remove(filepath.Join(c.dir, name))
 		}
 	}
 	_ = os.Mkdir(c.dir, 0o700)
@@ -55,12 +78,27 @@ func newClaims(cfg Config, disk *disk) *claims {
 	return c
 }
 
-// stands reports whether the maker of the claim with this name lives, or may.
-func (c *claims) stands(name string) bool {
-	number, _, _ := strings.Cut(name, ".")
-	maker, _ := strconv.Atoi(number)
-	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(maker), Len: 1}
-	return maker == c.instance || unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK
+// names lists the folder in a single call, during which Linux lets nothing be renamed. So no claim is missed or counted twice.
+func (c *claims) names() []string {
+	const leastListing, longestEntry = 4 << 10, 512
+	for c.listing = slices.Grow(c.listing, leastListing); ; c.listing = make([]byte, 0, 2*cap(c.listing)) {
+		dir, err := unix.Open(c.dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return nil
+		}
+		listing := c.listing[:cap(c.listing)]
+		size, _ := unix.Getdents(dir, listing) // what cannot be read is not claimed
+		if rawio.Close(dir); size+longestEntry <= len(listing) {
+			_, _, names := unix.ParseDirent(listing[:max(size, 0)], -1, nil)
+			return names
+		}
+	}
+}
+
+// lives reports whether an instance does, or may.
+func (c *claims) lives(instance int64) bool {
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: instance, Len: 1}
+	return instance == int64(c.instance) || unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK
 }
 
 func (c *claims) Free() int64 {
@@ -80,29 +118,46 @@ func freeIn(st *unix.Statfs_t, read bool) int64 {
 func (c *claims) Lacked(err error) bool { return hostfile.IsFull(err) }
 
 func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
-	name, before := fmt.Sprintf("%d.k%d", c.instance, kernel), c.made[kernel]
-	was := parts(&before)
-	for suffix, bytes := range parts(&claim) {
-		if *bytes != *was[suffix] {
-			c.set(name+suffix, *bytes)
+	c.file(filedClaim{int64(c.instance), int64(kernel), claim})
+	var filed []filedClaim
+	for _, name := range c.names() {
+		if f, ok := claimNamed(name); ok && name != c.made[kernel] {
+			filed, others = append(filed, f), others.Join(f.Claim)
 		}
 	}
-	c.made[kernel] = claim
-	var one replica.Claim
-	partsOfOne := parts(&one)
-	entries, _ := os.ReadDir(c.dir)
-	for _, e := range entries {
-		suffix := filepath.Ext(e.Name())
-		if partsOfOne[suffix] == nil || e.Name() == name+suffix || !c.stands(e.Name()) {
-			continue
-		}
-		if info, err := e.Info(); err == nil { // it may just have been withdrawn
-			one = replica.Claim{}
-			*partsOfOne[suffix] = info.Size()
-			others = others.Join(one)
+	// Linux searches all locks for each that is asked about. While there is ample room, it does no harm to count the dead too.
+	const few = 16
+	if len(filed) > few && others.Join(claim).LeavesAmple(c.Free()) {
+		return others
+	}
+	others = replica.Claim{}
+	for _, f := range filed {
+		if c.lives(f.maker) {
+			others = others.Join(f.Claim)
 		}
 	}
 	return others
+}
+
+// file puts a claim in the place of the last for its kernel. If that fails, the last stays.
+func (c *claims) file(f filedClaim) {
+	old, name := c.made[int(f.kernel)], f.name()
+	from, to := filepath.Join(c.dir, old), filepath.Join(c.dir, name)
+	switch {
+	case f.Claim == replica.Claim{}:
+		if name = ""; old != "" {
+			os.Remove(from)
+		}
+	case name == old, old != "" && unix.Rename(from, to) == nil:
+	default:
+		_ = os.Mkdir(c.dir, 0o700)
+		if os.WriteFile(to, nil, 0o600) != nil {
+			return
+		} else if old != "" {
+			os.Remove(from)
+		}
+	}
+	c.made[int(f.kernel)] = name
 }
 
 // logsEach is how many times its MaxLog is kept free for a kernel's log, on all its seats and with the garbage of journals.
@@ -136,15 +191,4 @@ func sizeOf(dir, pattern string) (bytes int64) {
 		}
 	}
 	return bytes
-}
-
-func (c *claims) set(name string, bytes int64) {
-	path := filepath.Join(c.dir, name)
-	if bytes == 0 {
-		os.Remove(path)
-	} else if os.Truncate(path, bytes) != nil {
-		_ = os.Mkdir(c.dir, 0o700)
-		_ = os.WriteFile(path, nil, 0o600)
-		_ = os.Truncate(path, bytes)
-	}
 }

@@ -57,11 +57,15 @@ func (c Claim) lasting() Claim { return Claim{Files: c.Files, Spare: c.Spare, Lo
 
 func (c Claim) total() int64 { return c.Files + c.Writing + c.Owed + c.Spare + c.Logs + c.Wanted }
 
+// LeavesAmple reports that a host's claims are far from what it has free, and that nobody has been refused.
+func (c Claim) LeavesAmple(free int64) bool { return c.Wanted == 0 && c.total() < free/2 }
+
 const (
 	// One part in unclaimedPart of the free space is for the kernels whose needs are too slight to claim for.
 	unclaimedPart = 8
 	// roomFresh is how long a reading serves, while the need is much the same. An idle kernel with a claim or with garbage reads every roomWatch.
-	roomFresh, roomWatch = 100 * millisecond, 2 * second
+	// While room is ample, one for a need that has hardly changed serves for ampleFresh.
+	roomFresh, ampleFresh, roomWatch = 100 * millisecond, second, 2 * second
 	// Writes wait for roomGrace before they are refused, so that idle kernels can drop what they need not keep. For provisional
 	// claims they wait up to roomPatience.
 	roomGrace, roomPatience = roomWatch + second/2, 60 * second
@@ -110,10 +114,12 @@ func (r *room) update(need Claim, watching bool) {
 func (r *room) stale(need Claim) bool {
 	const slightPart = 32
 	fresh := roomFresh
+	change := max(need.total()-r.need.total(), r.need.total()-need.total())
 	if r.short() {
 		fresh = millisecond // a file that has just been removed, on any kernel, must make room
+	} else if r.slight(change) && !r.n.cfg.tight(r.free) && r.others.Join(need).LeavesAmple(r.free) {
+		fresh = ampleFresh
 	}
-	change := max(need.total()-r.need.total(), r.need.total()-need.total())
 	return r.n.now >= r.readAt+fresh || change > r.free/slightPart || r.claimed && need.Writing < r.need.Writing
 }
 
