@@ -62,6 +62,7 @@ const (
 	Gaps             // pace.go: a kernel that hears from many sides leaves a gap between its windows
 	QuietChores      // replica/tracker.go: a paced kernel's second backup is sent its entries as mail
 	Pieces           // snapshot/stage.go: a checkpoint is written in pieces, while its kernel goes on
+	Staggering       // replica/saver.go: a kernel that has become paced takes its first checkpoint early, by chance
 	Humility         // ration.go: a computation gives way to paced work
 	Ration           // ration.go: but not for a part of the time
 	ShortSlices      // replica/engine.go: a kernel whose pages others ask for looks at its mail more often
@@ -123,6 +124,7 @@ var names = [count]string{
 	Gaps:             "gaps",
 	QuietChores:      "quiet-chores",
 	Pieces:           "pieces",
+	Staggering:       "staggering",
 	Humility:         "humility",
 	Ration:           "ration",
 	ShortSlices:      "short-slices",

@@ -1,12 +1,13 @@
 package instance
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -16,59 +17,36 @@ import (
 	"rookery/internal/storage/hostfile"
 )
 
-// claims is replica.Room. A claim is the name of an empty file, in a folder that the host's instances share. So one system call reads them all.
+// claims is replica.Room. A claim is the length of a file with nothing in it, in a folder that the host's instances share.
 // It counts while its instance lives: one that stays down would keep its kernels' stand-ins from ever being saved.
 // No safety rests on them: one that is lost makes a write fail later, and that is logged.
 type claims struct {
 	disk     *disk
 	dir      string
 	instance int
-	made     map[int]string // the names, by kernel
-	listing  []byte         // scratch
+	made     map[int]replica.Claim // by kernel
 	// roll is a file of which each living instance has locked the byte with its number, or -1.
 	roll int
 	tenancy
 }
 
-// A filedClaim is all that a name says: its numbers, with dots between them.
-type filedClaim struct {
-	maker, kernel int64
-	replica.Claim
-}
-
-func (f *filedClaim) numbers() [9]*int64 {
-	return [...]*int64{&f.maker, &f.kernel, &f.Files, &f.Provisional, &f.Writing, &f.Owed, &f.Spare, &f.Logs, &f.Wanted}
-}
-
-func (f filedClaim) name() string {
-	var name []byte
-	for _, number := range f.numbers() {
-		name = append(strconv.AppendInt(name, *number, 10), '.')
+// parts names the file of each part of a claim.
+func parts(c *replica.Claim) map[string]*int64 {
+	return map[string]*int64{
+		".files": &c.Files, ".provisional": &c.Provisional, ".writing": &c.Writing, ".owed": &c.Owed, ".spare": &c.Spare,
+		".logs": &c.Logs, ".wanted": &c.Wanted,
 	}
-	return string(name[:len(name)-1])
-}
-
-// claimNamed reports false for the folder's other files.
-func claimNamed(name string) (f filedClaim, _ bool) {
-	for _, number := range f.numbers() {
-		var text string
-		var err error
-		text, name, _ = strings.Cut(name, ".")
-		if *number, err = strconv.ParseInt(text, 10, 64); err != nil {
-			return f, false
-		}
-	}
-	return f, true
 }
 
 func claimsDir(chip hostnet.Chip) string { return filepath.Join(chip.State, "claims") }
 
 // newClaims withdraws those of the instance's last process.
 func newClaims(cfg Config, disk *disk) *claims {
-	c := &claims{disk: disk, dir: claimsDir(cfg.Chip), instance: cfg.ID, made: map[int]string{}, roll: -1, tenancy: tenancy{chip: cfg.Chip}}
-	for _, name := range c.names() {
-		if strings.HasPrefix(name, strconv.Itoa(c.instance)+".") {
-			os.Remove(filepath.Join(c.dir, name))
+	c := &claims{disk, claimsDir(cfg.Chip), cfg.ID, map[int]replica.Claim{}, -1, tenancy{chip: cfg.Chip}}
+	entries, _ := os.ReadDir(c.dir)
+	for _, e := range entries {
+		if mine, _ := filepath.Match(fmt.Sprintf("%d.k*", c.instance), e.Name()); mine {
+			os.Remove(filepath.Join(c.dir, e.Name()))
 		}
 	}
 	_ = os.Mkdir(c.dir, 0o700)
@@ -78,27 +56,12 @@ func newClaims(cfg Config, disk *disk) *claims {
 	return c
 }
 
-// names lists the folder in a single call, during which Linux lets nothing be renamed. So no claim is missed or counted twice.
-func (c *claims) names() []string {
-	const leastListing, longestEntry = 4 << 10, 512
-	for c.listing = slices.Grow(c.listing, leastListing); ; c.listing = make([]byte, 0, 2*cap(c.listing)) {
-		dir, err := unix.Open(c.dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return nil
-		}
-		listing := c.listing[:cap(c.listing)]
-		size, _ := unix.Getdents(dir, listing) // what cannot be read is not claimed
-		if rawio.Close(dir); size+longestEntry <= len(listing) {
-			_, _, names := unix.ParseDirent(listing[:max(size, 0)], -1, nil)
-			return names
-		}
-	}
-}
-
-// lives reports whether an instance does, or may.
-func (c *claims) lives(instance int64) bool {
-	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: instance, Len: 1}
-	return instance == int64(c.instance) || unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK
+// stands reports whether the maker of the claim with this name lives, or may.
+func (c *claims) stands(name string) bool {
+	number, _, _ := strings.Cut(name, ".")
+	maker, _ := strconv.Atoi(number)
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(maker), Len: 1}
+	return maker == c.instance || unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK
 }
 
 func (c *claims) Free() int64 {
@@ -118,46 +81,82 @@ func freeIn(st *unix.Statfs_t, read bool) int64 {
 func (c *claims) Lacked(err error) bool { return hostfile.IsFull(err) }
 
 func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
-	c.file(filedClaim{int64(c.instance), int64(kernel), claim})
-	var filed []filedClaim
-	for _, name := range c.names() {
-		if f, ok := claimNamed(name); ok && name != c.made[kernel] {
-			filed, others = append(filed, f), others.Join(f.Claim)
+	name, before := fmt.Sprintf("%d.k%d", c.instance, kernel), c.made[kernel]
+	was := parts(&before)
+	for suffix, bytes := range parts(&claim) {
+		if *bytes != *was[suffix] {
+			c.set(name+suffix, *bytes)
 		}
 	}
-	// Linux searches all locks for each that is asked about. While there is ample room, it does no harm to count the dead too.
-	const few = 16
-	if len(filed) > few && others.Join(claim).LeavesAmple(c.Free()) {
-		return others
+	c.made[kernel] = claim
+	if all, isAmple := c.addToSum(claim, before); isAmple {
+		return all
 	}
-	others = replica.Claim{}
-	for _, f := range filed {
-		if c.lives(f.maker) {
-			others = others.Join(f.Claim)
-		}
+	others, files := c.addUp(name)
+	if files > fewClaims {
+		c.noteSum(others.Join(claim))
 	}
 	return others
 }
 
-// file puts a claim in the place of the last for its kernel. If that fails, the last stays.
-func (c *claims) file(f filedClaim) {
-	old, name := c.made[int(f.kernel)], f.name()
-	from, to := filepath.Join(c.dir, old), filepath.Join(c.dir, name)
-	switch {
-	case f.Claim == replica.Claim{}:
-		if name = ""; old != "" {
-			os.Remove(from)
+// To add up the claims of hundreds of seats takes milliseconds. So whoever has done so notes the sum, in the length of one more file. While that
+// is fresh and far below what is free, a small claim is only added to it. Two that do so at once may lose one of them, and the margin is for that.
+const (
+	fewClaims = 64 // files
+	sumFresh  = 500 * time.Millisecond
+	// sumName has the sum, and the time of summedName says when all were last added up.
+	sumName, summedName = "sum", "summed"
+)
+
+func (c *claims) noteSum(all replica.Claim) {
+	sum := all.Total()
+	if all.Wanted > 0 { // everybody must look
+		sum = c.Free()
+	}
+	c.set(sumName, sum)
+	c.set(summedName, 1)
+	_ = os.Chtimes(filepath.Join(c.dir, summedName), time.Time{}, time.Now()) // or else others add up again
+}
+
+// addToSum returns a claim that is no smaller than all, if the sum shows that there is ample room for it.
+func (c *claims) addToSum(claim, before replica.Claim) (all replica.Claim, isAmple bool) {
+	const smallPart, slightPart, margin = 64, 8, 2
+	summed, err := os.Lstat(filepath.Join(c.dir, summedName))
+	if err != nil || time.Since(summed.ModTime()).Abs() > sumFresh {
+		return all, false
+	}
+	sum, err := os.Lstat(filepath.Join(c.dir, sumName))
+	if err != nil {
+		return all, false
+	}
+	free, growth := c.Free(), max(0, claim.Total()-before.Total())
+	all = replica.Claim{Files: sum.Size() + growth, Wanted: claim.Wanted}
+	if claim.Total() > free/smallPart || !all.LeavesAmple(free/margin) {
+		return all, false
+	}
+	if growth > free/slightPart/int64(c.chip.Kernels) {
+		c.set(sumName, all.Files)
+	}
+	return all, true
+}
+
+// addUp joins all claims but one, and counts their files.
+func (c *claims) addUp(but string) (others replica.Claim, files int) {
+	var one replica.Claim
+	partsOfOne := parts(&one)
+	entries, _ := os.ReadDir(c.dir)
+	for _, e := range entries {
+		suffix := filepath.Ext(e.Name())
+		if partsOfOne[suffix] == nil || e.Name() == but+suffix {
+			continue
 		}
-	case name == old, old != "" && unix.Rename(from, to) == nil:
-	default:
-		_ = os.Mkdir(c.dir, 0o700)
-		if os.WriteFile(to, nil, 0o600) != nil {
-			return
-		} else if old != "" {
-			os.Remove(from)
+		if info, err := e.Info(); err == nil && info.Size() > 0 && c.stands(e.Name()) {
+			one = replica.Claim{}
+			*partsOfOne[suffix] = info.Size()
+			others = others.Join(one)
 		}
 	}
-	c.made[int(f.kernel)] = name
+	return others, len(entries)
 }
 
 // logsEach is how many times its MaxLog is kept free for a kernel's log, on all its seats and with the garbage of journals.
@@ -191,4 +190,13 @@ func sizeOf(dir, pattern string) (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+// set removes no file. That would lock the folder, and on a full host all who wait for a lock then wait for a core too.
+func (c *claims) set(name string, bytes int64) {
+	if path := filepath.Join(c.dir, name); os.Truncate(path, bytes) != nil {
+		_ = os.Mkdir(c.dir, 0o700)
+		_ = os.WriteFile(path, nil, 0o600)
+		_ = os.Truncate(path, bytes)
+	}
 }

@@ -55,10 +55,11 @@ func (c Claim) Join(d Claim) Claim {
 // lasting leaves out what is over once the chains that are being copied have been.
 func (c Claim) lasting() Claim { return Claim{Files: c.Files, Spare: c.Spare, Logs: c.Logs} }
 
-func (c Claim) total() int64 { return c.Files + c.Writing + c.Owed + c.Spare + c.Logs + c.Wanted }
+// Total is all the room that it stands for.
+func (c Claim) Total() int64 { return c.Files + c.Writing + c.Owed + c.Spare + c.Logs + c.Wanted }
 
 // LeavesAmple reports that a host's claims are far from what it has free, and that nobody has been refused.
-func (c Claim) LeavesAmple(free int64) bool { return c.Wanted == 0 && c.total() < free/2 }
+func (c Claim) LeavesAmple(free int64) bool { return c.Wanted == 0 && c.Total() < free/2 }
 
 const (
 	// One part in unclaimedPart of the free space is for the kernels whose needs are too slight to claim for.
@@ -114,7 +115,7 @@ func (r *room) update(need Claim, watching bool) {
 func (r *room) stale(need Claim) bool {
 	const slightPart = 32
 	fresh := roomFresh
-	change := max(need.total()-r.need.total(), r.need.total()-need.total())
+	change := max(need.Total()-r.need.Total(), r.need.Total()-need.Total())
 	if r.short() {
 		fresh = millisecond // a file that has just been removed, on any kernel, must make room
 	} else if r.slight(change) && !r.n.cfg.tight(r.free) && r.others.Join(need).LeavesAmple(r.free) {
@@ -125,7 +126,7 @@ func (r *room) stale(need Claim) bool {
 
 func (r *room) read(need Claim) {
 	r.readAt, r.need, r.free = r.n.now, need, r.host.Free()
-	if r.slight(need.total()) {
+	if r.slight(need.Total()) {
 		if r.release(); r.watching {
 			r.others = r.host.Claim(r.kernel, Claim{})
 		}
