@@ -125,7 +125,8 @@ def host(since, until):
 for number, root in enumerate(batches):
     if chosen and str(number) not in chosen:
         continue
-    zero, gateway, everyone = root.began, root.spells[0][2], list(root.tree())
+    zero, everyone = root.began, list(root.tree())
+    gateway = Counter(s[4] for t in everyone for s in t.spells if s[3] == 'openat' and s[4] >= 0).most_common(1)[0][0]
     phases = collections.defaultdict(list)
     for build in root.children:
         own = list(build.tree())
@@ -162,14 +163,14 @@ for number, root in enumerate(batches):
     steps = []
     walk(root, zero, root.ended, gateway, steps)
     path, calls = Counter(), Counter()
-    configured = max((p[0] for _, t, _, _ in steps for p in t.programs if p[2][:2] == ['make', '-j8']), default=zero)
+    configured = min((p[0] for t in {step[1] for step in steps} for p in t.programs if p[2][:1] == ['make']), default=zero)
     halves = Counter(), Counter()
     for at, t, spell, part in steps:
         path.update(part)
         halves[at >= configured].update(part)
         if spell[3]:
             calls[spell[3]] += sum(part.values())
-    print(f'  critical path to {configured - zero:.1f} s:', shares(halves[0]))
+    print(f'  critical path to its make, at {configured - zero:.1f} s:', shares(halves[0]))
     print('  and after:', shares(halves[1]))
     print('  its waits by call:', shares(calls))
     if measured:
@@ -184,3 +185,5 @@ for number, root in enumerate(batches):
         for t, (at, part) in each.items():
             if sum(part.values()) > 0.1:
                 print(f'    {at - zero:5.1f} {t.name():8} {" ".join(w for w in t.program() if w.endswith(".c")):16}', shares(part, 'ms', 1000))
+for path in glob.glob(directory + '/day'):
+    print(open(path).read())
