@@ -56,6 +56,7 @@ const (
 	Rushing          // replays.go: a replay takes a higher priority
 	BoundLoops       // manners.go: on a full host a paced loop keeps to a few cores
 	LoopsFollowTurns // manners.go: such a loop goes to its turn's core
+	PinnedLoops      // occupancy.go: while every core has a turn, such a loop keeps to one
 	NicerLoops       // manners.go: a paced instance gives way to the keepers
 	Slack            // slack.go: a paced kernel lets its timers and mail gather
 	Hurrying         // slack.go: urgent mail ends that
@@ -118,6 +119,7 @@ var names = [count]string{
 	Rushing:          "rushing",
 	BoundLoops:       "bound-loops",
 	LoopsFollowTurns: "loops-follow-turns",
+	PinnedLoops:      "pinned-loops",
 	NicerLoops:       "nicer-loops",
 	Slack:            "slack",
 	Hurrying:         "hurrying",

@@ -68,7 +68,9 @@ const (
 	MayGo    Word = 'g'
 	// MayRush is for replays (replays.go).
 	MayRush Word = 'r'
-	OnCore  Word = 128
+	// AllTaken and SomeFree are about the host, and leave the last of the other words standing (occupancy.go).
+	AllTaken, SomeFree Word = 't', 'f'
+	OnCore             Word = 128
 
 	mostBound = math.MaxUint8 - int(OnCore)
 )

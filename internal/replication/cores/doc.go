@@ -1,7 +1,7 @@
 // Package cores decides who gets a host's cores, and when. Hints (machine.Hints) and load go in, and turns, cores, priorities and
 // slack come out. It has no I/O and reads no clock: package instance makes the system calls, and package replica the windows.
 //
-// One Arbiter for each host gives out turns at long computations (turns.go, binding.go, restraint.go, replays.go). Each instance has
+// One Arbiter for each host gives out turns at long computations (turns.go, binding.go, occupancy.go, restraint.go, replays.go). Each instance has
 // Manners, which place its loop, and each leader has a Pace and a Slack, which space its windows. Each engine has a Ration.
 //
 // Only speed depends on any of it. Each rule has a switch in package tuning.

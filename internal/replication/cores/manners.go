@@ -8,7 +8,7 @@ import "rookery/internal/tuning"
 //
 // A paced instance gives way to the keepers. It takes privilege to raise a priority, so it lowers its own, for good. And while the
 // host is full, it keeps its loop on a few cores, so that each few have as many as the next. Among those Linux does find one that
-// is idle, so the last computations of a build have their cores to themselves.
+// is idle, so the last computations of a build have their cores to themselves. While none is idle, it keeps to one (occupancy.go).
 //
 // A long computation stops for each of its kernel's windows. If the loop then queued on another core, the turn's would stand idle.
 // So a loop that is bound goes with its turn (journal/filling-the-cores.md).
@@ -41,6 +41,7 @@ type Manners struct {
 	// claimedAt is when it last wanted a turn.
 	claimedAt int64
 	lateness  int64
+	isPinned  bool
 }
 
 // A Situation is what an instance knows whenever its loop has woken.
@@ -52,6 +53,8 @@ type Situation struct {
 	// Claims says that it wants a turn, and Turn is the core of its last.
 	Claims bool
 	Turn   int
+	// AllTaken is the arbiter's word.
+	AllTaken bool
 }
 
 // A Conduct is how its threads are to be set.
@@ -68,6 +71,9 @@ func (m *Manners) Decide(s Situation) Conduct {
 	m.isNicer = m.isNicer || s.Paced && s.HasKeepers && m.Switches.Use(tuning.NicerLoops)
 	if m.crowded.update(s.Paced && s.Load.Busy >= fullHost && m.Switches.Use(tuning.BoundLoops), s.Now) {
 		m.home = m.deal()
+	}
+	if s.AllTaken != m.isPinned {
+		m.isPinned = s.AllTaken && m.Switches.Use(tuning.PinnedLoops)
 	}
 	if s.Claims {
 		m.claimedAt = s.Now
@@ -97,6 +103,8 @@ func (m *Manners) coresBeside(turn int, now int64) Range {
 		return Range{}
 	case turn != Any && now < m.claimedAt+turnMemory && m.Switches.Use(tuning.LoopsFollowTurns):
 		return Only(turn)
+	case m.isPinned:
+		return Only(m.home)
 	}
 	first := m.home - (m.home-1)%neighbourhood
 	return Range{first, first + neighbourhood - 1}

@@ -24,8 +24,8 @@ const (
 	farSlack, slackPerKernel = 3 * millisecond, 1500 * microsecond
 	// busyPeriod is how often Load.Busy is read.
 	busyPeriod = second
-	// hurryTime is how long after an urgent batch the mail that it has overtaken may come.
-	hurryTime = 2 * millisecond
+	// hurryTime is how long after an urgent batch a window may take to come: the mail that it has overtaken is on its way, or the engine is busy.
+	hurryTime = 20 * millisecond
 )
 
 // Load is what an instance knows of its host.

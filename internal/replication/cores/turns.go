@@ -51,6 +51,7 @@ type Arbiter struct {
 	replaying        []*Claimant
 	replays          int
 	restraint        restraint
+	occupancy        occupancy
 	// now is the time of the last update, and contested when a turn last went out of order.
 	now, contested time.Time
 	ages           []int64     // scratch
@@ -98,6 +99,11 @@ func (a *Arbiter) Update(now time.Time, c *Claimant, wants Claim) (again time.Du
 	}
 	a.rotate(turns)
 	a.bind(len(a.waiting) > 0 && turns == a.cores || a.loopsAreBound())
+	if a.loopsAreBound() {
+		a.occupancy.follow(float64(len(a.running)) / float64(turns))
+	} else {
+		a.occupancy.follow(0)
+	}
 	soonest := longestTurn
 	for _, r := range a.running {
 		r.tell(r.word(), now)
