@@ -25,7 +25,7 @@ func (a *Arbiter) Join(c *Claimant) {
 // Leave is the reverse of Join.
 func (a *Arbiter) Leave(c *Claimant) { delete(a.occupancy.listeners, c) }
 
-// follow takes the part of the turns that are in use.
+// follow takes the part of the cores that have a turn.
 func (o *occupancy) follow(part float64) {
 	if isTaken := part >= mostTaken || o.isTaken && part > fewTaken; isTaken != o.isTaken {
 		o.isTaken = isTaken

@@ -9,7 +9,7 @@ import "time"
 const (
 	// The turns shrink to leastTurns of the cores, as the part of the claimants that are behind goes from fewBehind to manyBehind.
 	fewBehind, manyBehind = 1.0 / 32, 1.0 / 8
-	leastTurns            = 0.5
+	leastTurns            = 0.25
 	// That part is a mean over about restraintMemory, so that one stall changes little.
 	restraintMemory = 2 * time.Second
 )

@@ -8,18 +8,12 @@ import "rookery/internal/tuning"
 //
 // A thread that computes, or has fallen behind, has no such time to spare. The messages that it causes are urgent, and
 // hurry their receivers. So whatever the slack costs a thread, it makes up for later.
-//
-// On a host that cannot keep up, all threads fall behind. To hurry them all would make each dearer. So there even a hurried kernel
-// keeps some slack, but little: the busiest threads need a round trip every 14 ms, and must be able to catch up.
 const (
 	// The slack grows from leastSlack to mostSlack as the host goes from easyBusy to fullyBusy, or its timers become crowdedLateness late.
 	leastSlack, mostSlack = 6 * millisecond, 13 * millisecond
 	easyBusy, fullyBusy   = 0.35, 0.85
 	crowdedLateness       = millisecond
-	// A hurried kernel's slack grows from none to hurriedSlack, as its timers become twice as late as that. Until then it would
-	// save few windows, and slow every call of a linker or a script.
-	hurriedSlack = 2 * millisecond
-	// Between hosts a call takes milliseconds whatever the slack, so there a hurried kernel has none. Any other has farSlack, unless
+	// Between hosts a call takes milliseconds whatever the slack, so there a kernel has only farSlack, unless
 	// many kernels share a core. It then has slackPerKernel for each of those, or their windows would fill that core.
 	farSlack, slackPerKernel = 3 * millisecond, 1500 * microsecond
 	// busyPeriod is how often Load.Busy is read.
@@ -79,7 +73,7 @@ type Slack struct {
 // Hurry says that urgent mail has come.
 func (s *Slack) Hurry(now int64) {
 	if s.Switches.On(tuning.Hurrying) {
-		s.hurriedUntil = now + s.hurried() + hurryTime
+		s.hurriedUntil = now + hurryTime
 	}
 }
 
@@ -100,21 +94,11 @@ func (s *Slack) usual() int64 {
 	return leastSlack + int64(s.Load.shortage()*float64(mostSlack-leastSlack))
 }
 
-// hurried is the slack of a kernel that somebody waits for.
-func (s *Slack) hurried() int64 {
-	if s.Load.ManyHosts {
-		return 0
-	}
-	return int64(between(s.Load.Lateness, crowdedLateness, 2*crowdedLateness) * float64(hurriedSlack))
-}
-
 // Length is the slack now.
 func (s *Slack) Length(now int64) int64 {
 	switch {
-	case !s.Paced || !s.Switches.On(tuning.Slack):
+	case !s.Paced || !s.Switches.On(tuning.Slack) || now < s.hurriedUntil:
 		return 0
-	case now < s.hurriedUntil:
-		return s.hurried()
 	case s.Load.ManyHosts:
 		return min(max(farSlack, int64(s.Load.KernelsPerCore)*slackPerKernel), s.usual())
 	}

@@ -100,7 +100,7 @@ func (a *Arbiter) Update(now time.Time, c *Claimant, wants Claim) (again time.Du
 	a.rotate(turns)
 	a.bind(len(a.waiting) > 0 && turns == a.cores || a.loopsAreBound())
 	if a.loopsAreBound() {
-		a.occupancy.follow(float64(len(a.running)) / float64(turns))
+		a.occupancy.follow(float64(len(a.running)) / float64(a.cores))
 	} else {
 		a.occupancy.follow(0)
 	}

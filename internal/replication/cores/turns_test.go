@@ -92,7 +92,7 @@ func TestTurnsAreFewerWhileKernelsAreBehind(t *testing.T) {
 		lasting     time.Duration
 		least, most int
 	}{{0, time.Second, 32, 32}, {2, time.Minute, 32, 32}, {0, time.Minute, 32, 32}, {80, 200 * time.Millisecond, 32, 32},
-		{6, time.Minute, 20, 28}, {80, 3 * time.Second, 16, 16}, {0, 5 * time.Second, 32, 32}} {
+		{6, time.Minute, 20, 28}, {80, 3 * time.Second, 8, 8}, {0, 5 * time.Second, 32, 32}} {
 		for i, c := range a.waiting {
 			c.wants.Behind = i < step.behind
 		}

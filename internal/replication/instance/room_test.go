@@ -54,6 +54,49 @@ func TestAnInstanceThatStaysDownClaimsNothing(t *testing.T) {
 	}
 }
 
+// Each step changes a claim behind the sum's back, and sees whether the next seat notices.
+func TestManyClaimsAreAddedUpOnlyWhenItMatters(t *testing.T) {
+	chip := hostnet.Chip{State: t.TempDir(), Kernels: 256}
+	disk, err := openDisk(chip.Dir(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer disk.close()
+	c := newClaims(Config{Chip: chip}, disk)
+	for kernel := range fewClaims {
+		c.Claim(kernel, replica.Claim{Owed: 1})
+	}
+	free, sum := c.Free(), filepath.Join(c.dir, sumName)
+	for name, step := range map[string]struct {
+		claim   replica.Claim
+		noted   replica.Claim
+		age     time.Duration
+		addedUp bool
+	}{
+		"a small claim":          {claim: replica.Claim{Writing: free / 200}, age: -sumFresh / 2},
+		"a large claim":          {claim: replica.Claim{Writing: free / 30}, addedUp: true},
+		"a refused claim":        {claim: replica.Claim{Wanted: 1}, addedUp: true},
+		"beside a refused claim": {noted: replica.Claim{Wanted: 1}, addedUp: true},
+		"little room":            {noted: replica.Claim{Files: free / 3}, addedUp: true},
+		"an old sum":             {age: 2 * sumFresh, addedUp: true},
+		"a clock that went back": {age: -time.Hour, addedUp: true},
+	} {
+		c.Claim(-1, replica.Claim{})
+		c.noteSum(step.noted)
+		before := time.Now().Add(-step.age)
+		if err := os.Chtimes(filepath.Join(c.dir, summedName), before, before); err != nil {
+			t.Fatal(err)
+		}
+		others := c.Claim(-1, step.claim)
+		if addedUp := others == (replica.Claim{Owed: fewClaims}); addedUp != step.addedUp && (addedUp && time.Since(before) < sumFresh || !addedUp) {
+			t.Errorf("%s: the others are %+v", name, others)
+		}
+		if info, err := os.Stat(sum); err != nil || info.Size() < step.claim.Total() {
+			t.Errorf("%s is not in the sum: %v", name, err)
+		}
+	}
+}
+
 func TestASlowSyncEndsWithItsFault(t *testing.T) {
 	chip := hostnet.Chip{State: t.TempDir()}
 	if err := hostnet.ReplaceJSON(chip.FaultsFile(), hostnet.Faults{SlowDisks: map[int]time.Duration{0: time.Hour}}); err != nil {
