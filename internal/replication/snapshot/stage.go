@@ -14,19 +14,22 @@ import (
 // stagedPiece is how many blocks take about as long to pack and write as a kernel's slice does to run.
 const stagedPiece = 64
 
-// A stage is outside Go's heap, which would keep as much again for garbage, and for long.
+const backedAhead = 256 << 10
+
+// A stage is outside Go's heap, which would keep as much again for garbage, and for long. It has small pages, which Linux gives out
+// backedAhead at a time. A virtual machine may have returned its free huge pages to its host, and to get one back takes milliseconds.
 type stage struct {
-	room   []byte
-	used   int
-	blocks []putBlock
-	root   []byte
+	room         []byte
+	used, backed int
+	blocks       []putBlock
+	root         []byte
 }
 
 // Stage has the next Save leave up to so many bytes to WritePiece. It does nothing if the host has no memory for that.
 func (w *Writer) Stage(bytes int64) {
 	room, err := unix.Mmap(-1, 0, int(bytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err == nil {
-		_ = unix.Madvise(room, unix.MADV_HUGEPAGE) // only advice
+		_ = unix.Madvise(room, unix.MADV_NOHUGEPAGE) // only advice
 		w.stage = stage{room: room}
 	}
 }
@@ -39,7 +42,11 @@ func (s *stage) copyOf(data []byte) []byte {
 	if s.room == nil || len(data) > len(s.room)-s.used {
 		return nil
 	}
-	s.used += len(data)
+	if s.used += len(data); s.used > s.backed {
+		end := min((s.used+backedAhead)/backedAhead*backedAhead, len(s.room))
+		_ = unix.Madvise(s.room[s.backed:end], unix.MADV_POPULATE_WRITE) // or else they come one by one
+		s.backed = end
+	}
 	return append(s.room[s.used-len(data):][:0:len(data)], data...)
 }
 
