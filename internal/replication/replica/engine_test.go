@@ -98,7 +98,7 @@ func TestNothingShowsBeforeTheMachineHasVouchedForIt(t *testing.T) {
 func TestAComputationHasItsRationAndNoMore(t *testing.T) {
 	const period, windows = 10 * millisecond, 1000
 	// In each period, the host leaves a humble computation so many slices.
-	for slices, want := range map[int]float64{0: 1.0 / cores.RationPart, 1: 1.0/cores.RationPart - float64(pacedSlice)/float64(period), 6: 0} {
+	for slices, want := range map[int]float64{0: 1.0 / cores.RationPart, 1: 1.0/cores.RationPart - float64(computingSlice)/float64(period), 14: 0} {
 		m := new(pacedMachine)
 		e, rationed := m.start(), int64(0)
 		for i := range int64(windows) {
