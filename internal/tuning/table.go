@@ -61,6 +61,7 @@ const (
 	Rushing          // replays.go: a replay takes a higher priority
 	BoundLoops       // manners.go: on a full host a paced loop keeps to a few cores
 	LoopsFollowTurns // manners.go: such a loop goes to its turn's core
+	PinnedLoops      // occupancy.go: while every core has a turn, such a loop keeps to one
 	NicerLoops       // manners.go: a paced instance gives way to the keepers
 	Slack            // slack.go: a paced kernel lets its timers and mail gather
 	LongSlack        // slack.go: for longer, while it is seldom hurried
@@ -68,6 +69,7 @@ const (
 	Gaps             // pace.go: a kernel that hears from many sides leaves a gap between its windows
 	QuietChores      // replica/tracker.go: a paced kernel's second backup is sent its entries as mail
 	Pieces           // snapshot/stage.go: a checkpoint is written in pieces, while its kernel goes on
+	Staggering       // replica/saver.go: a kernel that has become paced takes its first checkpoint early, by chance
 	Humility         // ration.go: a computation gives way to paced work
 	Ration           // ration.go: but not for a part of the time
 	ShortSlices      // replica/engine.go: a kernel whose pages others ask for looks at its mail more often
@@ -128,6 +130,7 @@ var names = [count]string{
 	Rushing:          "rushing",
 	BoundLoops:       "bound-loops",
 	LoopsFollowTurns: "loops-follow-turns",
+	PinnedLoops:      "pinned-loops",
 	NicerLoops:       "nicer-loops",
 	Slack:            "slack",
 	LongSlack:        "long-slack",
@@ -135,6 +138,7 @@ var names = [count]string{
 	Gaps:             "gaps",
 	QuietChores:      "quiet-chores",
 	Pieces:           "pieces",
+	Staggering:       "staggering",
 	Humility:         "humility",
 	Ration:           "ration",
 	ShortSlices:      "short-slices",
