@@ -60,6 +60,7 @@ On `corvid`, Lua as placed took its modelled time with `-j8` (3.56 s) and with `
 | Send a new process to a vacated kernel with no search | Not built: 2 messages of 85, and it would wait for a kernel that has just died |
 | Do not spread `/tmp` until it is hot | Not built: 4 of 85 |
 | Skip an instance's first check of a file that another has just checked | Not built. The first compile on a kernel takes 57 ms more than the second, and the checks are 35 of that. It is 1.5% of a new chip's first batch, and nothing later |
+| Slices of 0.7 or 3 ms for a compiler, and no exit for samples that nobody wants | Four chips side by side, four times: Go's share fell from 14.5% of generated code to between 13.1 and 14.2, and generated code stayed within its scatter of 5%. A first pair had shown 4%, but those ran two copies of the translation |
 | Keep a window's mappings, and only change their protection | Not built: at most half of the 1.5% that is left |
 
 ## What stands in the way
