@@ -129,7 +129,7 @@ const (
 // most kinds lay it out.
 type SigInfo struct {
 	Signal Signal
-	// HasPID says that PID is one of the chip's, which the receiver may know by another number.
+	// HasPID says that PID and UID are the chip's, which the receiver may know by other numbers.
 	HasPID bool
 	Errno  uint16 // only from a seccomp filter
 	Code   int32

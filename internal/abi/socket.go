@@ -72,6 +72,11 @@ const (
 // Options of the protocols.
 const (
 	IP_TOS              = 1
+	IP_PKTOPTIONS       = 9
+	IP_MULTICAST_IF     = 32
+	IP_MULTICAST_TTL    = 33
+	IP_MULTICAST_LOOP   = 34
+	IP_ADD_MEMBERSHIP   = 35
 	IP_TTL              = 2
 	IP_PKTINFO          = 8
 	IP_MTU_DISCOVER     = 10
@@ -101,7 +106,10 @@ const (
 	IPV6_HOPLIMIT       = 52
 	IPV6_RECVTCLASS     = 66
 	IPV6_TCLASS         = 67
+	IPV6_MULTICAST_IF   = 17
 	IPV6_MULTICAST_HOPS = 18
+	IPV6_MULTICAST_LOOP = 19
+	IPV6_ADD_MEMBERSHIP = 20
 	IPV6_MTU_DISCOVER   = 23
 	IPV6_MTU            = 24
 	IPV6_RECVPKTINFO    = 49
@@ -126,6 +134,14 @@ const (
 
 // SIOCATMARK asks whether a socket's next byte is out of band.
 const SIOCATMARK = 0x8905
+
+// These are F_SETOWN and F_GETOWN, for a socket.
+const (
+	FIOSETOWN = 0x8901
+	SIOCSPGRP = 0x8902
+	FIOGETOWN = 0x8903
+	SIOCGPGRP = 0x8904
+)
 
 // The ioctls that describe an interface, and the size of its name.
 const (

@@ -107,7 +107,7 @@ func (u *UserNamespace) ShowStat(st *abi.Stat) {
 
 // ShowSignal is Show for a signal's sender, if it names one.
 func (u *UserNamespace) ShowSignal(info abi.SigInfo) abi.SigInfo {
-	if u != nil && (info.Code == abi.SI_USER || info.Code == abi.SI_TKILL || info.Code == abi.SI_MESGQ || info.Signal == abi.SIGCHLD && info.Code > 0) {
+	if u != nil && info.HasPID {
 		info.UID = int32(u.Show(UserIDs, uint32(info.UID)))
 	}
 	return info

@@ -17,7 +17,7 @@ import (
 )
 
 func init() {
-	codec.Register((*inotify)(nil), (*AddWatch)(nil), RemoveWatch{}, ListWatches{}, volumeUnmounted{})
+	codec.Register((*inotify)(nil), (*AddWatch)(nil), RemoveWatch{}, volumeUnmounted{})
 }
 
 // Linux's limits, by default.
@@ -281,17 +281,11 @@ func (op RemoveWatch) Apply(t *node.Task, d *caps.Description) (any, error) {
 	return nil, abi.EINVAL
 }
 
-// ListWatches is the Operation whose answer is the lines of /proc/PID/fdinfo about them, a string.
-type ListWatches struct{}
-
-// Apply implements caps.Operation.
-func (ListWatches) Apply(_ *node.Task, d *caps.Description) (any, error) {
+func (in *inotify) Facts(*node.Node) string {
 	var lines strings.Builder
-	if in, ok := d.File().(*inotify); ok {
-		for _, number := range slices.Sorted(maps.Keys(in.files)) {
-			file := in.files[number]
-			fmt.Fprintf(&lines, "inotify wd:%x ino:%x sdev:%x mask:%x ignored_mask:0\n", number, file.number(), file.Volume.device(), in.watches[file].mask)
-		}
+	for _, number := range slices.Sorted(maps.Keys(in.files)) {
+		file := in.files[number]
+		fmt.Fprintf(&lines, "inotify wd:%x ino:%x sdev:%x mask:%x ignored_mask:0\n", number, file.number(), file.Volume.device(), in.watches[file].mask)
 	}
-	return lines.String(), nil
+	return lines.String()
 }

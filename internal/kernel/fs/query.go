@@ -2,6 +2,7 @@ package fs
 
 import (
 	"cmp"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
@@ -124,10 +125,34 @@ func (p *Path) Endpoint(t *node.Task) (node.Name, error) {
 	return a.Endpoint, err
 }
 
+// systemOf is the type of the file system that Linux has for an open file outside the tree, by what /proc/PID/fd shows for that.
+func systemOf(name string) int64 {
+	for _, kind := range []struct {
+		prefix string
+		magic  int64
+	}{
+		{"socket:", abi.SOCKFS_MAGIC}, {"anon_inode:[pidfd]", abi.PID_FS_MAGIC}, {"anon_inode:", abi.ANON_INODE_FS_MAGIC},
+		{"/dev/pts/", abi.DEVPTS_SUPER_MAGIC}, {"/dev/", abi.TMPFS_MAGIC}, {"/", abi.MQUEUE_MAGIC},
+	} {
+		if strings.HasPrefix(name, kind.prefix) {
+			return kind.magic
+		}
+	}
+	return abi.PIPEFS_MAGIC
+}
+
 // Statfs describes the file's volume.
 func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
 	if err := p.find(t, wantName); err != nil {
 		return abi.Statfs{}, err
+	}
+	var shownAs string
+	if p.found.Type == foreign {
+		open, err := p.identify(t, p.via, identify{ForName: true}) // a FIFO is in the tree after all
+		if err != nil {
+			return abi.Statfs{}, err
+		}
+		p.found, shownAs = open.Node, open.Path
 	}
 	v := p.found.Volume
 	st := abi.Statfs{
@@ -141,10 +166,10 @@ func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
 	switch {
 	case v.Kind == Namespaces:
 		st.Type = abi.NSFS_MAGIC
-	case v.Kind == Dev && v.Number != 0:
+	case v.Kind == Dev && (v.Number != 0 || p.found.Inode.Serial == ptsDirectory || p.found.Inode.Serial >= firstTerminal):
 		st.Type = abi.DEVPTS_SUPER_MAGIC
 	case p.found.Type == foreign:
-		st.Type = abi.PIPEFS_MAGIC
+		st.Type = systemOf(shownAs)
 	case v.Kind == Image:
 		st.Type, st.Flags = abi.EROFS_SUPER_MAGIC, st.Flags|abi.ST_RDONLY
 		tree := part.Of(t.Node).tree(t.Node, v)

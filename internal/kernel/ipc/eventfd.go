@@ -2,6 +2,7 @@ package ipc
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 
 	"rookery/internal/abi"
@@ -24,11 +25,13 @@ type eventFD struct {
 	Counter
 	count     uint64
 	semaphore bool
+	id        uint32
 }
 
 // NewEventFD makes an eventfd on n.
 func NewEventFD(n *node.Node, count uint64, flags uint32) caps.Ticket {
 	e := &eventFD{count: count, semaphore: flags&abi.EFD_SEMAPHORE != 0}
+	e.id = (uint32(n.NewName().Serial)*uint32(n.Kernels()) + uint32(n.ID)) & math.MaxInt32
 	return NewRoamer(n, e, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[eventfd]")
 }
 
@@ -72,6 +75,10 @@ func (*eventFD) WriteUnseen(size int) (int, error) {
 		return 0, abi.EINVAL
 	}
 	return 0, abi.EFAULT
+}
+
+func (e *eventFD) Facts(*node.Node) string {
+	return fmt.Sprintf("eventfd-count: %16x\neventfd-id: %d\neventfd-semaphore: %d\n", e.count, e.id, If(e.semaphore, 1))
 }
 
 func (e *eventFD) Poll(t *node.Task) caps.Readiness {

@@ -2,6 +2,7 @@ package ipc
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -101,6 +102,21 @@ func (f *timerFD) Poll(t *node.Task) caps.Readiness {
 	return f.Activity.Report(t, If(f.expiries > 0 || f.canceled, abi.POLLIN))
 }
 
+// Facts leaves out the clock and the flags, of which only the effects are kept.
+func (f *timerFD) Facts(n *node.Node) string {
+	timer := f.read(n)
+	return fmt.Sprintf("ticks: %d\nit_value: (%d, %d)\nit_interval: (%d, %d)\n",
+		f.expiries, timer.Value/node.Second, timer.Value%node.Second, timer.Interval/node.Second, timer.Interval%node.Second)
+}
+
+func (f *timerFD) read(n *node.Node) Timer {
+	now := n.ReadOn(f.timeline, f.by)
+	if f.catchUp(n, now); f.due == machine.Never {
+		return Timer{Interval: f.interval}
+	}
+	return Timer{f.interval, f.due - now}
+}
+
 // Timer is a struct itimerspec, in nanoseconds. A Value of zero is a timer that is off.
 type Timer struct{ Interval, Value int64 }
 
@@ -117,12 +133,7 @@ func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if !ok {
 		return nil, abi.EINVAL
 	}
-	now := t.Node.ReadOn(f.timeline, f.by)
-	f.catchUp(t.Node, now)
-	old := Timer{Interval: f.interval}
-	if f.due != machine.Never {
-		old.Value = f.due - now
-	}
+	old := f.read(t.Node)
 	switch {
 	case s.New == nil:
 		return old, nil

@@ -104,7 +104,7 @@ func (t *Thread) frame(info abi.SigInfo, stack abi.SignalStack) []byte {
 		mask = *t.savedMask
 	}
 	b := make([]byte, frameSize)
-	copy(b, t.Credentials.Users().ShowSignal(info).Bytes())
+	copy(b, info.Bytes())
 	le.PutUint64(b[frameStack:], stack.Base)
 	le.PutUint32(b[frameStack+8:], stack.Flags)
 	le.PutUint64(b[frameStack+16:], stack.Size)

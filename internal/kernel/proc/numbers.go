@@ -24,6 +24,11 @@ func (t *Thread) Own() Numbers {
 	return t.numbers
 }
 
+// ShownUID is what getuid returns.
+func (t *Thread) ShownUID() int32 {
+	return int32(t.Credentials.Users().Show(cred.UserIDs, t.Credentials.Real().UID))
+}
+
 // translating is what a thread remembers until its call ends, or until it has acted on a signal.
 type translating struct {
 	namespace.Translator
@@ -87,14 +92,17 @@ func (t *Thread) translate(ids []*PID, to, from Numbers, ask func(*namespace.Tra
 	return nil
 }
 
-// showSender puts the number of a signal's sender in the place of its pid, once. It may return ErrWait.
+// showSender gives a signal's sender the numbers that the thread knows it and its user by, once. It may return ErrWait.
 func (t *Thread) showSender(info *abi.SigInfo) error {
 	if !info.HasPID {
 		return nil
 	}
-	err := t.ShowPIDs(&info.PID)
-	info.HasPID = err != nil
-	return err
+	if err := t.ShowPIDs(&info.PID); err != nil {
+		return err
+	}
+	*info = t.Credentials.Users().ShowSignal(*info)
+	info.HasPID = false
+	return nil
 }
 
 // ReadSignal is TakeSignal for a call that gives the guest the signal's information.

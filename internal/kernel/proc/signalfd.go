@@ -1,6 +1,8 @@
 package proc
 
 import (
+	"fmt"
+
 	"math"
 
 	"rookery/internal/abi"
@@ -56,6 +58,8 @@ func (f *signalFD) Read(_ *node.Task, c *caps.Call, size int) ([]byte, error) {
 	}
 	return nil, SignalsWanted{f.wanted, c.Nonblocking()}
 }
+
+func (f *signalFD) Facts(*node.Node) string { return fmt.Sprintf("sigmask:\t%016x\n", f.wanted) }
 
 func (f *signalFD) Poll(t *node.Task) caps.Readiness { return f.Activity.Report(t, 0) }
 

@@ -52,7 +52,7 @@ func (c *Context) Tracer() PID {
 }
 
 func (t *Thread) trapStop(signal abi.Signal, event abi.TraceEvent, message uint64) *traceStop {
-	info := abi.SigInfo{Signal: signal &^ callMark, Code: int32(event)<<8 | int32(signal), PID: t.Own().TID, UID: int32(t.Credentials.Real().UID)}
+	info := abi.SigInfo{Signal: signal &^ callMark, Code: int32(event)<<8 | int32(signal), PID: t.Own().TID, UID: t.ShownUID()}
 	return &traceStop{status: abi.StatusStopped(signal) | abi.WaitStatus(event)<<16, info: info, message: message}
 }
 
@@ -189,7 +189,7 @@ func (t *Thread) LeaveCall() {
 // traceExec follows an exec by a thread whose id was former.
 func (t *Thread) traceExec(former PID) {
 	if t.stopForEvent(abi.PTRACE_EVENT_EXEC, uint64(former)); t.traceStop == nil && t.Trace != nil && !t.Trace.seized {
-		_ = t.Signal(abi.SigInfo{Signal: abi.SIGTRAP, PID: t.Own().TID, UID: int32(t.Credentials.Real().UID)})
+		_ = t.Signal(abi.SigInfo{Signal: abi.SIGTRAP, PID: t.Own().TID, UID: t.ShownUID()})
 	}
 }
 

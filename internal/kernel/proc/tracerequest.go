@@ -24,9 +24,9 @@ type TraceRequest struct {
 	Peek  abi.PeekSigInfo
 }
 
-// Peeked are signals that wait for a thread In a PID namespace.
+// Peeked are signals that wait for a thread that has the credentials Of.
 type Peeked struct {
-	In    *cred.PIDNamespace
+	Of    *cred.Credentials
 	Infos []abi.SigInfo
 }
 
@@ -170,7 +170,7 @@ func (r peekSignals) Serve(t *node.Task) (any, error) {
 
 func (q *signalQueue) peek(r abi.PeekSigInfo, of *cred.Credentials) Peeked {
 	rest := q.infos[min(r.Offset, uint64(len(q.infos))):]
-	return Peeked{of.PIDs(), slices.Clone(rest[:min(int(r.Count), len(rest))])}
+	return Peeked{of, slices.Clone(rest[:min(int(r.Count), len(rest))])}
 }
 
 func words(values ...uint64) []byte {

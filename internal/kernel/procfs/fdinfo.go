@@ -13,7 +13,7 @@ import (
 	"rookery/internal/kernel/proc"
 )
 
-// fdinfo has an open file's offset, flags, mount and inode, the watches of an instance of inotify, and the process of a pidfd.
+// fdinfo has an open file's offset, flags, mount and inode, the process of a pidfd, and what else its kind tells.
 func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (string, error) {
 	entries, err := descriptorsOf(t, q, f.pid)
 	i := slices.IndexFunc(entries, func(e caps.Entry) bool { return e.FD == f.fd() })
@@ -23,7 +23,7 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 	e := entries[i]
 	if q.Round.Len() == 0 {
 		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(caps.Describe{}))
-		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(fs.ListWatches{}))
+		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(caps.ListFacts{}))
 		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(new(caps.Stat)))
 		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(proc.NamedPID{}))
 		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(fs.MountOf{}))
@@ -40,7 +40,7 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 		status.Flags |= abi.O_CLOEXEC
 	}
 	answer, _ = q.Round.Answer(1)
-	watches, _ := answer.(string)
+	facts, _ := answer.(string)
 	text := fmt.Sprintf("pos:\t%d\nflags:\t0%o\n", status.Offset, status.Flags)
 	answer, err = q.Round.Answer(2)
 	if stat, ok := answer.(abi.Stat); ok && err == nil {
@@ -56,7 +56,7 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 		}
 		text += fmt.Sprintf("Pid:\t%s\nNSpid:%s\n", outermost(numbers), numbers)
 	}
-	return text + watches, nil
+	return text + facts, nil
 }
 
 // numbersOfPidfd is numbersIn for a process that may have been reaped.

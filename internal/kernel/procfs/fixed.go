@@ -19,7 +19,7 @@ import (
 func init() {
 	varying := unrepeatable("/proc/", slices.Concat(usageFiles, networkFiles, sysvTables, []fixedFile{bootID})...)
 	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, varying, networkLimits, sysvLimits, settingFiles()), nil)})
-	fs.Provide(fs.Sys, newFixed(slices.Concat(cpuFiles, unrepeatable("/sys/", nodeUsageFiles...), interfaceFiles(), deviceFolders), cpuLinks))
+	fs.Provide(fs.Sys, newFixed(slices.Concat(cpuFiles, unrepeatable("/sys/", nodeUsageFiles...), interfaceFiles(), deviceFolders), slices.Concat(cpuLinks, interfaceLinks)))
 }
 
 // A reader makes a file's text, in steps. cpu is the number that stood for the "#" in its path.

@@ -43,6 +43,8 @@ var networkFiles = []fixedFile{
 }
 
 var networkLimits = []fixedFile{
+	{"sys/net/ipv4/conf/lo/forwarding", constant("0")},
+	{"sys/net/ipv4/ip_forward", constant("0")},
 	{"sys/net/core/somaxconn", number(socket.MaxBacklog)},
 	{"sys/net/core/rmem_default", number(socket.BufferSize)},
 	{"sys/net/core/rmem_max", number(socket.BufferSize)},
@@ -55,8 +57,14 @@ var networkLimits = []fixedFile{
 	{"sys/net/ipv6/conf/lo/disable_ipv6", constant("0")},
 }
 
+const interfaceFolder = "devices/virtual/net/" + socket.InterfaceName
+
+var interfaceLinks = []fixedLink{
+	{"class/net/" + socket.InterfaceName, "../../" + interfaceFolder}, {interfaceFolder + "/subsystem", "../../../../class/net"},
+}
+
 func interfaceFiles() []fixedFile {
-	const lo = "class/net/" + socket.InterfaceName + "/"
+	const lo = interfaceFolder + "/"
 	bytes := fromTraffic(func(t socket.Traffic) string { return fmt.Sprintln(t.Bytes) })
 	packets := fromTraffic(func(t socket.Traffic) string { return fmt.Sprintln(t.Packets) })
 	return []fixedFile{
@@ -71,6 +79,7 @@ func interfaceFiles() []fixedFile {
 		{lo + "operstate", constant("unknown")},
 		{lo + "tx_queue_len", number(socket.InterfaceQueue)},
 		{lo + "type", number(socket.InterfaceType)},
+		{lo + "uevent", constant(fmt.Sprintf("INTERFACE=%s\nIFINDEX=%d", socket.InterfaceName, socket.InterfaceIndex))},
 		{lo + "statistics/rx_bytes", bytes},
 		{lo + "statistics/tx_bytes", bytes},
 		{lo + "statistics/rx_packets", packets},

@@ -2,6 +2,8 @@ package syscalls
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
@@ -12,11 +14,12 @@ func init() {
 	declareFcntl(fcntlSetOwner, abi.F_SETOWN, abi.F_SETOWN_EX)
 	declareFcntl(fcntlSetSignal, abi.F_SETSIG)
 	declareFcntl(fcntlGetAsync, abi.F_GETOWN, abi.F_GETOWN_EX, abi.F_GETSIG)
+	declareIoctl(ioctlOwner, abi.FIOSETOWN, abi.SIOCSPGRP, abi.FIOGETOWN, abi.SIOCGPGRP)
 }
 
 type owning struct {
-	owner  abi.Owner
-	search node.Ask
+	owner          abi.Owner
+	search, socket node.Ask
 }
 
 var owningOf = stateOf[owning]()
@@ -44,17 +47,42 @@ func (s *owning) load(c *Call) error {
 	if _, err := c.usable(c.Int(0)); err != nil {
 		return err
 	}
-	if id := int32(c.Args[2]); c.Int(1) == abi.F_SETOWN && id < 0 {
-		s.owner = abi.Owner{Kind: abi.F_OWNER_PGRP, ID: -id}
-	} else if c.Int(1) == abi.F_SETOWN {
-		s.owner = abi.Owner{Kind: abi.F_OWNER_PID, ID: id}
-	} else if err := c.Load(c.Args[2], &s.owner); err != nil {
+	var err error
+	id := int32(c.Args[2])
+	if c.Int(1) == abi.F_SETOWN_EX {
+		err = c.Load(c.Args[2], &s.owner)
+	} else if c.Int(1) != abi.F_SETOWN {
+		err = c.Load(c.Args[2], &id)
+	}
+	switch {
+	case err != nil:
 		return err
+	case c.Int(1) == abi.F_SETOWN_EX:
+	case id < 0:
+		s.owner = abi.Owner{Kind: abi.F_OWNER_PGRP, ID: -id}
+	default:
+		s.owner = abi.Owner{Kind: abi.F_OWNER_PID, ID: id}
 	}
 	if s.owner.Kind < abi.F_OWNER_TID || s.owner.Kind > abi.F_OWNER_PGRP {
 		return abi.EINVAL
 	}
 	return c.Thread.TakePIDs(&s.owner.ID)
+}
+
+// ioctlOwner is F_SETOWN or F_GETOWN for a socket, with the id in memory.
+func ioctlOwner(c *Call) (uint64, error) {
+	if _, err := caps.Do[any](c.Task, &owningOf(c).socket, c.Files(), c.Int(0), new(socket.Configure)); err == abi.ENOTSOCK {
+		return 0, abi.ENOTTY
+	} else if err != nil {
+		return 0, err
+	} else if c.Int(1) == abi.FIOSETOWN || c.Int(1) == abi.SIOCSPGRP {
+		return fcntlSetOwner(c)
+	}
+	id, err := fcntlGetAsync(c)
+	if err == nil {
+		c.Store(c.Args[2], int32(id))
+	}
+	return 0, err
 }
 
 func fcntlSetSignal(c *Call) (uint64, error) {

@@ -220,7 +220,7 @@ func (c *Call) Edit(ask *node.Ask, edit proc.Edit) (uint64, error) {
 
 // Raise sends the calling thread a signal from the kernel, such as SIGPIPE.
 func (c *Call) Raise(signal abi.Signal) {
-	c.Thread.Signal(abi.SigInfo{Signal: signal, Code: abi.SI_USER, PID: c.Thread.Own().PID, UID: int32(c.Thread.Credentials.Real().UID)})
+	c.Thread.Signal(abi.SigInfo{Signal: signal, Code: abi.SI_USER, HasPID: true, PID: c.Thread.Process.PID, UID: int32(c.Thread.Credentials.Real().UID)})
 }
 
 // Deadline turns a timeout in nanoseconds into a time. Every step of a call gets the same answer,
@@ -249,13 +249,20 @@ func (c *Call) loadExtensible(addr, size, least uint64, v any) error {
 		return abi.EINVAL
 	}
 	b := make([]byte, max(int(size), binary.Size(v)))
+	// As on Linux, the rest comes first, and is read only until a byte is not zero.
+	for at := uint64(binary.Size(v)); at < size; {
+		rest := b[at:min(size, at+vm.PageSize-(addr+at)%vm.PageSize)]
+		if err := c.Mem.Read(addr+at, rest); err != nil {
+			return err
+		} else if slices.ContainsFunc(rest, func(b byte) bool { return b != 0 }) {
+			return abi.E2BIG
+		}
+		at += uint64(len(rest))
+	}
 	if err := c.Mem.Read(addr, b[:size]); err != nil {
 		return err
 	}
-	known, err := binary.Decode(b, binary.LittleEndian, v)
-	if slices.ContainsFunc(b[known:], func(b byte) bool { return b != 0 }) {
-		return abi.E2BIG
-	}
+	_, err := binary.Decode(b, binary.LittleEndian, v)
 	return err
 }
 

@@ -60,7 +60,7 @@ func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
 		return err
 	}
 	var path string
-	if addr != 0 || flags&abi.AT_EMPTY_PATH == 0 {
+	if addr != 0 || flags&abi.AT_EMPTY_PATH == 0 || needsPath(c.Number) {
 		if path, err = c.Mem.String(addr, abi.PATH_MAX); err != nil {
 			return err
 		}
@@ -73,6 +73,15 @@ func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
 	p.opened = path == "" && flags&abi.AT_EMPTY_PATH != 0 && dirfd != abi.AT_FDCWD
 	p.Confine(c.resolve)
 	return nil
+}
+
+// needsPath reports whether a call that takes an empty path refuses a null one. The kin of stat do not.
+func needsPath(number uint64) bool {
+	switch abi.SyscallNames[number] {
+	case "fchownat", "fchmodat2", "faccessat2", "linkat", "readlinkat", "name_to_handle_at":
+		return true
+	}
+	return false
 }
 
 var onePath = stateOf[pathArgument]()
@@ -228,9 +237,6 @@ func access(c *Call, flags int) (uint64, error) {
 func sysReadlinkat(c *Call) (uint64, error) {
 	if c.Int(3) <= 0 {
 		return 0, abi.EINVAL
-	}
-	if c.Args[1] == 0 {
-		return 0, abi.EFAULT
 	}
 	p, err := pathAt(c, abi.AT_SYMLINK_NOFOLLOW|abi.AT_EMPTY_PATH)
 	if err != nil {

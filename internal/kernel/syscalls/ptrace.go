@@ -88,11 +88,11 @@ func showTraced(c *Call, answer any) (b []byte, _ error) {
 				senders = append(senders, &infos[i].PID)
 			}
 		}
-		if err := c.Thread.Translator().Show(c.Task, answer.In.Name(), senders...); err != nil {
+		if err := c.Thread.Translator().Show(c.Task, answer.Of.PIDs().Name(), senders...); err != nil {
 			return nil, err
 		}
 		for _, info := range infos {
-			b = append(b, info.Bytes()...)
+			b = append(b, answer.Of.Users().ShowSignal(info).Bytes()...)
 		}
 	}
 	return b, nil

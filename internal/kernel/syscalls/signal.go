@@ -155,7 +155,7 @@ func sysSigtimedwait(c *Call) (_ uint64, err error) {
 		return 0, err
 	case info != nil:
 		if c.Args[1] != 0 {
-			c.Mem.Write(c.Args[1], c.users().ShowSignal(*info).Bytes())
+			c.Mem.Write(c.Args[1], info.Bytes())
 		}
 		return uint64(info.Signal), nil
 	case c.Node.Now() >= s.deadline:
@@ -201,8 +201,8 @@ func (c *Call) sigInfo(signal int, code int32, addr uint64, target proc.PID) (ab
 			return info, abi.EINVAL
 		} else if (info.Code >= 0 || info.Code == abi.SI_TKILL) && target != c.Thread.TID {
 			return info, abi.EPERM
-		} else if info.Code == abi.SI_QUEUE && info.PID == c.Thread.Own().PID { // so that one in a PID namespace below sees 0
-			info.PID, info.HasPID = c.Thread.Process.PID, true
+		} else if info.Code == abi.SI_QUEUE && info.PID == c.Thread.Own().PID && info.UID == c.Thread.ShownUID() { // it is as true as kill's
+			info.PID, info.UID, info.HasPID = c.Thread.Process.PID, int32(c.Thread.Credentials.Real().UID), true
 		}
 	}
 	info.Signal = abi.Signal(signal)

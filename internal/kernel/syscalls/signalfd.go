@@ -53,7 +53,7 @@ func readSignal(c *Call, from caps.Cap, wanted proc.SignalsWanted) ([]byte, erro
 	b[signal] = byte(info.Signal)
 	le.PutUint32(b[code:], uint32(info.Code))
 	le.PutUint32(b[first:], uint32(info.PID))
-	le.PutUint32(b[second:], uint32(c.users().ShowSignal(*info).UID))
+	le.PutUint32(b[second:], uint32(info.UID))
 	le.PutUint32(b[status:], uint32(info.Value))
 	le.PutUint32(b[number:], uint32(info.Value))
 	le.PutUint64(b[pointer:], info.Value)

@@ -3,6 +3,7 @@ package socket
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -36,13 +37,14 @@ func (op GetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, err
 	case op.Faults:
 		return nil, abi.EFAULT
-	case op.Room < 0:
+	case op.Room < 0, op.Room < 4 && op.Option == netlinkGroup:
 		return nil, abi.EINVAL
 	}
 	value, err := op.value(t, s)
 	switch {
 	case err != nil, op.Option == Option{abi.SOL_SOCKET, abi.SO_PEERGROUPS}:
 		return value, err
+	case op.Option == packetOptions, op.Option == multicastInterface4:
 	case op.Option.Level == abi.IPPROTO_IP && op.Room < len(value) && le.Uint32(value) <= math.MaxUint8:
 		value = value[:1]
 	}
@@ -60,6 +62,10 @@ func (op GetOption) value(t *node.Task, s *socket) ([]byte, error) {
 	switch op.Option {
 	case Option{abi.IPPROTO_TCP, abi.TCP_INFO}:
 		return s.tcpInfo(), nil
+	case packetOptions:
+		if s.kind == abi.SOCK_STREAM {
+			return s.controlsOfConnection(), nil
+		}
 	case Option{abi.IPPROTO_IP, abi.IP_MTU}, Option{abi.IPPROTO_IPV6, abi.IPV6_MTU}:
 		if !s.connected {
 			return nil, abi.ENOTCONN
@@ -108,6 +114,22 @@ func (s *socket) peerCredentials() (_ Identity, known bool) {
 		return s.identity, true
 	}
 	return s.peerIdentity, true
+}
+
+var packetOptions = Option{abi.IPPROTO_IP, abi.IP_PKTOPTIONS}
+
+// controlsOfConnection lays out the control messages that a stream has asked for. No packet has come to give them values of its own.
+func (s *socket) controlsOfConnection() (b []byte) {
+	add := func(wanted, kind Option, body []byte) {
+		if s.options.on(wanted) {
+			b = appendWords(le.AppendUint64(b, uint64(abi.CmsghdrSize+len(body))), kind.Level, kind.Name)
+			b = append(append(b, body...), make([]byte, -len(body)&7)...)
+		}
+	}
+	add(ipv4.wantAddress, ipv4.addressMessage, slices.Concat(word(0), s.own.ip[12:], s.own.ip[12:]))
+	add(ipv4.wantHops, ipv4.hopsMessage, s.options.get(multicastHops4))
+	add(ipv4.wantClass, ipv4.class, word(0))
+	return b
 }
 
 func (s *socket) pathMTU() int {

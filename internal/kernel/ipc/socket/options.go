@@ -41,7 +41,6 @@ var (
 	freeBind        = Option{abi.IPPROTO_IP, abi.IP_FREEBIND}
 	congestion      = Option{abi.IPPROTO_TCP, abi.TCP_CONGESTION}
 	netlinkGroup    = Option{abi.SOL_NETLINK, abi.NETLINK_PKTINFO}
-	multicastHops   = Option{abi.IPPROTO_IPV6, abi.IPV6_MULTICAST_HOPS}
 )
 
 // bufferSize is Linux's default for SO_SNDBUF and SO_RCVBUF, and its limit before doubling.
@@ -74,6 +73,11 @@ var defaults = map[Option][]byte{
 	{abi.IPPROTO_TCP, abi.TCP_QUICKACK}:       word(1),
 	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:   word(0),
 	multicastHops:                             word(1),
+	multicastHops4:                            word(1),
+	multicastLoop:                             word(1),
+	multicastLoop4:                            word(1),
+	multicastInterface:                        word(0),
+	multicastInterface4:                       word(0),
 	mark:                                      word(0),
 	congestion:                                congestionName("cubic"),
 	{abi.IPPROTO_IP, abi.IP_MTU_DISCOVER}:     word(1),
@@ -88,7 +92,7 @@ var defaults = map[Option][]byte{
 var flags = []Option{
 	reuseAddress, reusePort, passCredentials, only6, urgentInline, broadcast, tcpCork, noDelay, linger,
 	ipv4.wantHops, ipv4.wantClass, ipv6.wantHops, ipv6.wantClass, ipv4.wantErrors, ipv6.wantErrors,
-	ipv4.wantAddress, ipv6.wantAddress, timestamp, fineTimestamp, netlinkGroup, freeBind,
+	ipv4.wantAddress, ipv6.wantAddress, timestamp, fineTimestamp, netlinkGroup, freeBind, multicastLoop4,
 	{abi.SOL_SOCKET, abi.SO_DEBUG}, {abi.SOL_SOCKET, abi.SO_DONTROUTE}, {abi.SOL_SOCKET, abi.SO_KEEPALIVE}, {abi.IPPROTO_TCP, abi.TCP_QUICKACK},
 }
 
@@ -104,6 +108,7 @@ var ranges = map[Option][2]int32{
 	maxSegment:                                {0, math.MaxInt16},
 	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:   {0, math.MaxInt32},
 	multicastHops:                             {-1, math.MaxUint8},
+	multicastLoop:                             {0, 1},
 }
 
 // forced has the options that need CAP_NET_ADMIN, each with the one that it sets.
@@ -212,7 +217,7 @@ func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 		if number != 0 && number < leastSegment {
 			return nil, abi.EINVAL
 		}
-	case ipv4.hops, ipv6.hops, ipv6.class, multicastHops:
+	case ipv4.hops, ipv6.hops, ipv6.class, multicastHops, multicastHops4:
 		switch {
 		case number == -1:
 			value = defaults[op.Option]
@@ -259,7 +264,13 @@ func (op *SetOption) checked(s *socket) ([]byte, error) {
 		return nil, abi.EINVAL
 	case op.Faults:
 		return nil, abi.EFAULT
-	case len(value) < 4 && level == abi.IPPROTO_IP && (len(value) > 0 || op.Option != ipv4.hops && op.Option != freeBind): // a byte will do, or nothing
+	}
+	value, err := s.checkMulticast(op.Option, value)
+	if err != nil {
+		return nil, err
+	}
+	needsByte := op.Option == ipv4.hops || op.Option == freeBind || op.Option == multicastLoop4
+	if len(value) < 4 && level == abi.IPPROTO_IP && (len(value) > 0 || !needsByte) { // a byte will do, or for most nothing
 		value = word(int(append(slices.Clip(value), 0)[0]))
 	}
 	if plain, privileged := forced[op.Option]; privileged {
@@ -270,7 +281,7 @@ func (op *SetOption) checked(s *socket) ([]byte, error) {
 	}
 	size := len(defaults[op.Option])
 	switch {
-	case size == 0, op.Option == multicastHops && s.kind == abi.SOCK_STREAM:
+	case size == 0:
 		return nil, abi.ENOPROTOOPT
 	case len(value) < size, op.Option == only6 && s.own.port != 0:
 		return nil, abi.EINVAL

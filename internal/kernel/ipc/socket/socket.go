@@ -107,11 +107,17 @@ type socket struct {
 	closing             caps.Closing
 }
 
+// cooked returns the kind that stands for SOCK_RAW, in the families that take it for another.
+func cooked(family, kind int) int {
+	if (family == abi.AF_NETLINK || family == abi.AF_UNIX) && kind&abi.SOCK_TYPE_MASK == abi.SOCK_RAW {
+		return kind + abi.SOCK_DGRAM - abi.SOCK_RAW
+	}
+	return kind
+}
+
 // New makes a socket on n. kind may have O_NONBLOCK added. network is that of the caller's job, or nil.
 func New(n *node.Node, pid int32, by *cred.Credentials, network *netmsg.Rules, family, kind, protocol int) (caps.Ticket, error) {
-	if family == abi.AF_NETLINK && kind&abi.SOCK_TYPE_MASK == abi.SOCK_RAW {
-		kind += abi.SOCK_DGRAM - abi.SOCK_RAW
-	}
+	kind = cooked(family, kind)
 	if err := check(family, kind&abi.SOCK_TYPE_MASK, protocol); err != nil {
 		return caps.Ticket{}, err
 	}
@@ -130,6 +136,7 @@ func New(n *node.Node, pid int32, by *cred.Credentials, network *netmsg.Rules, f
 
 // NewPair makes two sockets on n that are connected to each other.
 func NewPair(n *node.Node, pid int32, by *cred.Credentials, family, kind, protocol int) ([]caps.Ticket, error) {
+	kind = cooked(family, kind)
 	if err := check(family, kind&abi.SOCK_TYPE_MASK, protocol); err != nil {
 		return nil, err
 	}
@@ -157,9 +164,9 @@ func check(family, kind, protocol int) error {
 		return abi.EAFNOSUPPORT
 	case family != abi.AF_UNIX && (protocol < 0 || protocol >= abi.IPPROTO_MAX):
 		return abi.EINVAL
-	case kind == abi.SOCK_RAW && family != abi.AF_UNIX && protocol == 0:
+	case kind == abi.SOCK_RAW && protocol == 0:
 		return abi.EPROTONOSUPPORT
-	case kind == abi.SOCK_RAW && family != abi.AF_UNIX: // as in a container, which programs are ready for
+	case kind == abi.SOCK_RAW: // as in a container, which programs are ready for
 		return abi.EPERM
 	case kind != abi.SOCK_STREAM && kind != abi.SOCK_DGRAM && (kind != abi.SOCK_SEQPACKET || family != abi.AF_UNIX):
 		return abi.ESOCKTNOSUPPORT

@@ -1,6 +1,8 @@
 package terminal
 
 import (
+	"fmt"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -76,6 +78,8 @@ func (m *master) Stat(*node.Task, *caps.Call) (abi.Stat, error) {
 
 // Terminal tells package fs that it is no pipe.
 func (*master) Terminal() {}
+
+func (m *master) Facts(*node.Node) string { return fmt.Sprintf("tty-index:\t%d\n", m.tty.id.Number()) }
 
 func (m *master) Unread() (int, error) { return m.tty.output.Len(), nil }
 
