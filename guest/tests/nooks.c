@@ -5,7 +5,9 @@
 #include <arpa/inet.h>
 #include <linux/magic.h>
 #include <linux/netlink.h>
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
+#include <linux/unix_diag.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/ptrace.h>
@@ -90,6 +92,18 @@ CASE(sockets_have_owners_and_raw_is_datagram) {
     CHECK(owner == getpid() && fcntl(pair[0], F_GETOWN) == owner);
     CHECK_ERR(ioctl(OK(eventfd(0, 0)), FIOGETOWN, &owner), ENOTTY);
     CHECK_ERR(getsockopt(OK(socket(AF_NETLINK, SOCK_RAW, 0)), SOL_NETLINK, NETLINK_PKTINFO, &owner, &(socklen_t){3}), EINVAL);
+}
+
+CASE(unix_socket_is_found_by_its_inode) {
+    int pair[2], s = OK(socket(AF_NETLINK, SOCK_RAW, NETLINK_SOCK_DIAG));
+    struct stat st;
+    on_cpu(1);
+    OK(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair)), OK(fstat(pair[1], &st));
+    struct { struct nlmsghdr header; struct unix_diag_req body; } request = {
+        {sizeof request, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0}, {.sdiag_family = AF_UNIX, .udiag_ino = st.st_ino, .udiag_cookie = {-1, -1}}};
+    struct { struct nlmsghdr header; struct unix_diag_msg body; } answer;
+    OK(write(s, &request, sizeof request)), OK(read(s, &answer, sizeof answer));
+    CHECK(answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && answer.body.udiag_ino == st.st_ino && answer.body.udiag_type == SOCK_SEQPACKET);
 }
 
 CASE(options_of_multicast_are_remembered) {

@@ -190,6 +190,41 @@ MOUNT_CASE(end_of_init_kills_all) {
     }
 }
 
+HELPER(as_init) { _exit(getpid() != 1 || gettid() != 1 || wait_status(CHILD(3, _exit(getppid()))) != 1 << 8); }
+
+static void *exec_as_init(void *cpu) {
+    on_cpu((long)cpu);
+    exec_helper("as_init");
+}
+
+static void *breed_from_thread(void *cpu) { return on_cpu((long)cpu), breed((long)cpu), NULL; }
+
+MOUNT_CASE(init_may_have_threads) {
+    struct baton alive = new_baton();
+    EXITS(INIT(2, start_thread(breed_from_thread, 3), start_thread(exec_as_init, 4), idle()), 0);
+    OK(close(alive.ends[1])), OK(fcntl(alive.ends[0], F_SETFL, O_NONBLOCK));
+    CHECK_EQ(read(alive.ends[0], &(char){0}, 1), 0);
+}
+
+MOUNT_CASE(end_of_init_races_forks_from_outside) {
+    for (int round = 0; round < 4; round++) {
+        pid_t init = INIT(2, idle()), visitors[2];
+        for (int i = 0; i < COUNT(visitors); i++)
+            visitors[i] = CHILD(3 + i, {
+                if (setns(open(text_of("/proc/%ld/ns/pid", init, 0), O_RDONLY), 0)) _exit(0);
+                pid_t child = 1;
+                for (int n = 0; n < 8 && child > 0; n++)
+                    if ((child = fork()) == 0) idle();
+                CHECK(child > 0 || errno == ENOMEM);
+                for (int status; wait(&status) > 0;) CHECK_EQ(status, SIGKILL);
+            });
+        sleep_ms(round);
+        OK(kill(init, SIGKILL));
+        DIES(init, SIGKILL);
+        for (int i = 0; i < COUNT(visitors); i++) EXITS(visitors[i], 0);
+    }
+}
+
 MOUNT_CASE(end_of_init_waits_for_anothers_child) {
     pid_t init = INIT(2, idle());
     OK(setns(open_namespace(init), CLONE_NEWPID));

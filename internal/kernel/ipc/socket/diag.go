@@ -1,25 +1,27 @@
 package socket
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 )
 
-// NETLINK_SOCK_DIAG, as far as ss needs it: dumps of the TCP, UDP and unix sockets.
+// NETLINK_SOCK_DIAG, as far as ss and strace need it: dumps of the TCP, UDP and unix sockets, and one unix socket by its inode.
 // A filter that comes with a request is not run, so a dump can have more than was asked for. ss filters again.
 
 const diagByFamily = 20
 
 func (r *netlinkReply) answerDiag(t *node.Task, round *node.Round) error {
 	const statesEnd = 8 // both kinds of request begin with the family, the protocol and a set of states
-	if r.kind() != diagByFamily || !r.isDump() {
-		return abi.EOPNOTSUPP
-	}
 	body := r.body()
-	if len(body) < statesEnd {
+	if r.kind() != diagByFamily || !r.isDump() && body[0] != abi.AF_UNIX {
+		return abi.EOPNOTSUPP
+	} else if len(body) < statesEnd {
 		return abi.EINVAL
+	} else if !r.isDump() {
+		return r.answerForOne(t, round)
 	}
 	family, protocol, states := int(body[0]), int(body[1]), le.Uint32(body[4:])
 	const inetHeadSize, wideProtocol = 56, 3
@@ -40,6 +42,21 @@ func (r *netlinkReply) answerDiag(t *node.Task, round *node.Round) error {
 		}
 	}
 	return err
+}
+
+func (r *netlinkReply) answerForOne(t *node.Task, round *node.Round) error {
+	const requestSize, inodeAt = 24, 8
+	if len(r.body()) < requestSize {
+		return abi.EINVAL
+	}
+	all, err := List(t, round, r.socket.namespace())
+	for _, l := range all {
+		if l.Family == abi.AF_UNIX && uint32(l.Inode) == le.Uint32(r.body()[inodeAt:]) {
+			r.add(diagByFamily, l.unixDiag())
+			return nil
+		}
+	}
+	return cmp.Or[error](err, abi.ENOENT)
 }
 
 // inetDiag is a struct inet_diag_msg, and its attributes.
