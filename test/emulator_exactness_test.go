@@ -79,7 +79,7 @@ func needBinfmt(t *testing.T) {
 func TestTheEmulatorInAChroot(t *testing.T) {
 	t.Parallel()
 	needBinfmt(t)
-	got := emulate(t, nil, "rookery-riscv64", `mkdir -p rules root/{bin,tmp,proc,dev}; for name in sh cat; do cp $P/static root/bin/$name; done
+	got := emulate(t, nil, "rookery-riscv64", `mkdir -p rules root/{bin,tmp,proc,dev}; for name in dash cat; do cp $P/static root/bin/$name; done; ln -s dash root/bin/sh
 		echo 'int execv(); int main(int n, char **v) { return execv(v[1], v + 1); }' | `+crossCompiler+` -w -static -x c - -o root/start
 		ldd $P/rookery 2>/dev/null | grep -o '/[^ ]*' | xargs -r cp --parents -t root
 		unshare -Urm bash -c 'mount -t binfmt_misc none rules; rookery binfmt >rules/register

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"os"
-	"os/signal"
 	"syscall"
 
 	"rookery/internal/abi"
@@ -24,7 +22,7 @@ func inheritedSignals() (ignored []abi.Signal, blocked abi.SigSet) {
 // It comes before the chip is started or found, since a sender cannot know how far that has got.
 func catchForProgram() error {
 	const firstRealTime = 34 // those below are the C library's, and this one Go lets no program catch
-	all := []os.Signal{syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGABRT, syscall.SIGALRM, syscall.SIGVTALRM, syscall.SIGXCPU, syscall.SIGPWR, syscall.SIGWINCH,
+	all := []syscall.Signal{syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGABRT, syscall.SIGALRM, syscall.SIGVTALRM, syscall.SIGXCPU, syscall.SIGPWR, syscall.SIGWINCH,
 		syscall.SIGSEGV, syscall.SIGBUS, syscall.SIGFPE, syscall.SIGILL, syscall.SIGTRAP, syscall.SIGSYS, syscall.SIGSTKFLT}
 	inherited := self.Inherited()
 	survived := inherited.Blocked | inherited.Ignored&(abi.SIGQUIT.Set()|abi.SIGTERM.Set()) // the others are ignored still
@@ -36,7 +34,7 @@ func catchForProgram() error {
 	for sig := syscall.Signal(firstRealTime + 1); sig <= syscall.Signal(abi.MaxSignal); sig++ {
 		all = append(all, sig)
 	}
-	signal.Notify(jobSignals, all...)
+	self.Notify(jobSignals, all...)
 	// The command's own writes, leases, children and runtime raise these too.
 	return self.NotifyOfOthers(jobSignals, syscall.SIGPIPE, syscall.SIGXFSZ, syscall.SIGIO, syscall.SIGCHLD, syscall.SIGURG, syscall.SIGPROF, firstRealTime)
 }

@@ -205,17 +205,17 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 		job.Say = func(text string) { say("%s\r", text) } // the terminal may be raw
 		job.Crashed = func(c debug.Crash) { say("%v\r", c) }
 	}
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
+	self.Notify(make(chan os.Signal), syscall.SIGPIPE) // it is the guest that must get this one
 	continued := make(chan os.Signal, 1)
 	job.Signals, job.Continued = jobSignals, continued
 	takeBack := func() {}
 	job.Prepared = func(job *client.Job, terminal bool) { // until then there is nothing to lose by just dying
-		for _, sig := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
+		for _, sig := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
 			if sig != syscall.SIGHUP || !signal.Ignored(sig) { // nohup
-				signal.Notify(jobSignals, sig)
+				self.Notify(jobSignals, sig)
 			}
 		}
-		signal.Notify(continued, syscall.SIGCONT)
+		self.Notify(continued, syscall.SIGCONT)
 		if terminal && allowTerminal {
 			takeBack = lendTerminal(job)
 		}

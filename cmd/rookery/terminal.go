@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"os/signal"
 	"sync"
 	"syscall"
 
@@ -11,6 +10,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/control/client"
+	"rookery/internal/control/self"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -55,7 +55,7 @@ func lendTerminal(job *client.Job) (restore func()) {
 	}
 	// While this process is stopped, its shell puts its own modes on the terminal, and gets the news of the size.
 	continued := make(chan os.Signal, 1)
-	signal.Notify(continued, syscall.SIGCONT)
+	self.Notify(continued, syscall.SIGCONT)
 	go func() {
 		for range continued {
 			mu.Lock()
@@ -66,7 +66,7 @@ func lendTerminal(job *client.Job) (restore func()) {
 		}
 	}()
 	changed, resized := make(chan os.Signal, 1), make(chan message.Size)
-	signal.Notify(changed, syscall.SIGWINCH, syscall.SIGCONT)
+	self.Notify(changed, syscall.SIGWINCH, syscall.SIGCONT)
 	go func() {
 		for range changed {
 			resized <- terminalSize()

@@ -1,11 +1,11 @@
 package chip
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"rookery/internal/control/chip/statedir"
+	"rookery/internal/lazy"
 )
 
 // ownNames has each name that any release has used at the top of a state folder for the chip itself. None may ever be taken out.
@@ -17,14 +17,14 @@ var ownNames = []string{
 }
 
 var (
-	numberedName = regexp.MustCompile(`^(starts\.[0-9]+|monotonic-[0-9a-f-]*)$`)
-	draftName    = regexp.MustCompile(`^\.(.+)\.[0-9]+$`)
+	numberedName = lazy.Regexp(`^(starts\.[0-9]+|monotonic-[0-9a-f-]*)$`)
+	draftName    = lazy.Regexp(`^\.(.+)\.[0-9]+$`)
 )
 
 // IsChips reports whether a name in a state folder is the chip's own. Whatever else is there stays when the chip is replaced.
 func IsChips(name string) bool {
-	if draft := draftName.FindStringSubmatch(name); draft != nil { // which a killed hostfile.Write leaves
+	if draft := draftName().FindStringSubmatch(name); draft != nil { // which a killed hostfile.Write leaves
 		name = draft[1]
 	}
-	return slices.Contains(ownNames, strings.TrimSuffix(name, ".new")) || numberedName.MatchString(name)
+	return slices.Contains(ownNames, strings.TrimSuffix(name, ".new")) || numberedName().MatchString(name)
 }

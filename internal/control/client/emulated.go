@@ -50,7 +50,8 @@ func (s *session) prepareEmulated(ctx context.Context) (err error) {
 
 func isForRISCV(program string) bool {
 	const machineAt = 18
-	head := hostfile.ReadUpTo(program, machineAt+2)
+	real, _ := filepath.EvalSymlinks(program)
+	head := hostfile.ReadUpTo(real, machineAt+2)
 	return len(head) >= machineAt+2 && bytes.HasPrefix(head, []byte(elf.ELFMAG)) && elf.Machine(binary.LittleEndian.Uint16(head[machineAt:])) == elf.EM_RISCV
 }
 

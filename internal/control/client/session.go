@@ -188,6 +188,8 @@ func (s *session) anchors() []int {
 	case s.fresh:
 		return s.chip.Fastest()[:1] // the first to start
 	case s.job.Chaos != nil: // it stays where it starts
+	case s.job.Emulated != nil && len(s.chip.Hosts) < 2: // elsewhere its start and its end take seven round trips to there
+		return []int{s.chip.FolderGateway()}
 	case !s.job.Detach && !s.isGatewayCrowded() && (s.job.Dir != "" || slices.ContainsFunc(s.job.Mounts, func(m Mount) bool { return !m.ReadOnly })):
 		return []int{s.chip.FolderGateway()}
 	}

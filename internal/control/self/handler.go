@@ -2,5 +2,5 @@
 
 package self
 
-// handler returns the address of NotifyOfOthers' handler.
+// handler returns the address of the signals' handler.
 func handler() uint64

@@ -67,23 +67,32 @@ GLOBL found<>(SB), NOPTR, $action__size
 
 // Linux calls this with the signal in DI, the siginfo in SI and the ucontext in DX, and restores all registers afterwards.
 TEXT onSignal<>(SB), NOSPLIT|NOFRAME, $0
-	MOVL DI, R8
-	MOVQ DX, R9
-	CMPL info_code(SI), $0
-	JGT  onward
-	MOVL info_pid(SI), AX
-	CMPL AX, ·pid(SB)
-	JEQ  onward
+	MOVL  DI, R8
+	MOVQ  DX, R9
+	IMUL3Q $route__size, R8, R10
+	LEAQ  ·routes(SB), AX
+	ADDQ  AX, R10
+	CMPL  info_code(SI), $0
+	JGT   own
+	MOVL  info_pid(SI), AX
+	CMPL  AX, ·pid(SB)
+	JNE   tell
+
+own:
+	MOVQ  route_own(R10), AX
+	TESTQ AX, AX
+	JNZ   onward
+
+tell:
 	MOVQ $const_sysWrite, AX
 	MOVL ·sent(SB), DI
 	MOVQ $1, DX
 	SYSCALL
+	MOVQ route_told(R10), AX
 
 onward:
 	MOVQ R8, DI
 	MOVQ R9, DX
-	LEAQ ·earlier(SB), AX
-	MOVQ (AX)(DI*8), AX
 	CMPQ AX, $const_ignore
 	JLS  2(PC)
 	JMP  AX

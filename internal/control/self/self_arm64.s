@@ -72,26 +72,34 @@ GLOBL found<>(SB), NOPTR, $action__size
 TEXT onSignal<>(SB), NOSPLIT|NOFRAME, $0
 	MOVWU R0, R9
 	MOVD  R2, R10
+	MOVD  $·routes(SB), R11
+	MOVD  $route__size, R0
+	MADD  R0, R11, R9, R11
 	MOVW  info_code(R1), R0
 	CMP   $0, R0
-	BGT   onward
+	BGT   own
 	MOVW  info_pid(R1), R0
 	MOVW  ·pid(SB), R2
 	CMP   R0, R2
-	BEQ   onward
-	MOVD  $const_sysWrite, R8
-	MOVW  ·sent(SB), R0
-	MOVD  $1, R2
+	BNE   tell
+
+own:
+	MOVD route_own(R11), R12
+	CBNZ R12, onward
+
+tell:
+	MOVD $const_sysWrite, R8
+	MOVW ·sent(SB), R0
+	MOVD $1, R2
 	SVC
+	MOVD route_told(R11), R12
 
 onward:
 	MOVD R9, R0
 	MOVD R10, R2
-	MOVD $·earlier(SB), R9
-	MOVD (R9)(R0<<3), R9
-	CMP  $const_ignore, R9
+	CMP  $const_ignore, R12
 	BLS  2(PC)
-	JMP  (R9)
+	JMP  (R12)
 	RET
 
 // func handler() uint64

@@ -1,9 +1,12 @@
 package self
 
 import (
+	"errors"
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -35,41 +38,118 @@ func swapAction(sig syscall.Signal, next *action) (old action) {
 	return old
 }
 
-// The handler writes a signal's number to the pipe sent, unless it comes from Linux or from the process pid. In any case it goes on to the
-// earlier handler, since two of a kind may have become one.
+// A route says where the handler goes on to, which is nowhere for SIG_DFL and SIG_IGN.
+type route struct {
+	// own, unless it is zero, is for a signal that comes from Linux or from this process. Any other is written to the pipe, and goes on to told.
+	own, told uint64
+}
+
 var (
 	//lint:ignore U1000 the assembly reads them
 	pid, sent int32
-	earlier   [lastSignal + 1]uint64
+	routes    [lastSignal + 1]route
 )
 
-// NotifyOfOthers is signal.Notify for the signals that other processes send, and also takes those that the runtime keeps for itself.
-// It is called once. On another architecture it does nothing.
+// listeners has the channels of each signal that the handler has been given.
+var listeners struct {
+	sync.Mutex
+	of [lastSignal + 1][]chan<- os.Signal
+}
+
+// Notify is signal.Notify, which takes two switches of threads for each signal. A signal that has been given to one must not be given to the other.
+func Notify(c chan<- os.Signal, signals ...syscall.Signal) {
+	const faults = 1<<unix.SIGSEGV | 1<<unix.SIGBUS | 1<<unix.SIGFPE | 1<<unix.SIGILL | 1<<unix.SIGTRAP | 1<<unix.SIGSYS
+	err := catch(c, signals, func(sig syscall.Signal, earlier uint64) route {
+		if faults>>sig&1 != 0 {
+			return route{own: earlier}
+		}
+		return route{}
+	})
+	if err != nil {
+		for _, sig := range signals {
+			signal.Notify(c, sig)
+		}
+	}
+}
+
+// NotifyOfOthers is Notify for the signals that other processes send, and also takes those that the runtime keeps for itself.
+// The runtime still gets each, since two of a kind may have become one. On another architecture it does nothing.
 func NotifyOfOthers(c chan<- os.Signal, signals ...syscall.Signal) error {
-	if handler() == 0 {
+	err := catch(c, signals, func(_ syscall.Signal, earlier uint64) route { return route{max(earlier, ignore), earlier} })
+	if err == errors.ErrUnsupported {
 		return nil
+	}
+	return err
+}
+
+// catch gives the handler those of some signals that it does not have yet.
+func catch(c chan<- os.Signal, signals []syscall.Signal, routeOf func(sig syscall.Signal, earlier uint64) route) error {
+	if err := openPipe(); err != nil {
+		return err
+	}
+	listeners.Lock()
+	defer listeners.Unlock()
+	ours := swapAction(syscall.SIGURG, nil) // for the runtime's flags, mask and way back
+	ours.handler = handler()
+	var blocked abi.SigSet
+	for _, sig := range signals {
+		if listeners.of[sig] == nil {
+			if sig == syscall.SIGPIPE {
+				signal.Ignore(sig) // or else package os dies of a write to stdout, whatever the handler is
+			}
+			routes[sig] = routeOf(sig, swapAction(sig, nil).handler)
+			swapAction(sig, &ours)
+			blocked |= Inherited().Blocked & abi.Signal(sig).Set()
+		}
+		if !slices.Contains(listeners.of[sig], c) {
+			listeners.of[sig] = append(listeners.of[sig], c)
+		}
+	}
+	if blocked != 0 {
+		go admit(blocked)
+	}
+	return nil
+}
+
+// admit keeps a thread that does not block some signals.
+func admit(signals abi.SigSet) {
+	runtime.LockOSThread()
+	var set unix.Sigset_t
+	set.Val[0] = uint64(signals)
+	_ = unix.PthreadSigmask(unix.SIG_UNBLOCK, &set, nil) // which fails only for a bad argument
+	select {}
+}
+
+var openPipe = sync.OnceValue(func() error {
+	if handler() == 0 {
+		return errors.ErrUnsupported
 	}
 	var ends [2]int
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
 		return os.NewSyscallError("pipe2", err)
 	}
 	pid, sent = int32(os.Getpid()), int32(ends[1])
-	ours := swapAction(syscall.SIGURG, nil) // for the runtime's flags, mask and way back
-	ours.handler = handler()
-	for _, sig := range signals {
-		earlier[sig] = swapAction(sig, nil).handler
-		swapAction(sig, &ours)
-		signal.Notify(make(chan os.Signal, 1), sig) // which has a thread unblock it
-	}
 	go func() {
 		numbers := os.NewFile(uintptr(ends[0]), "signals")
-		for number := make([]byte, 1); ; c <- syscall.Signal(number[0]) {
+		for number := make([]byte, 1); ; tell(syscall.Signal(number[0])) {
 			if _, err := numbers.Read(number); err != nil {
 				return
 			}
 		}
 	}()
 	return nil
+})
+
+// tell passes over a channel that is full, as package signal does.
+func tell(sig syscall.Signal) {
+	listeners.Lock()
+	defer listeners.Unlock()
+	for _, c := range listeners.of[sig] {
+		select {
+		case c <- sig:
+		default:
+		}
+	}
 }
 
 // Die ends this process by a signal, with no core. It returns only in the first process of a container, which cannot die so.

@@ -151,12 +151,14 @@ func (c *cpu) extensions() ([]string, error) {
 	return expand(names), nil
 }
 
+// usualCores are Corvid's, whose file would take each test of a harness a millisecond to parse.
+var usualCores = []CoreType{{Type: "big", Clock: 3e9, ISA: ISA(riscv.Zba | riscv.Zbb | riscv.Zbs | riscv.Zicond)}, {Type: "little", Clock: 1.5e9}}
+
 // EmulatorsCPU is the CPU of a job that stands in for qemu-user, and names none. That is 0 where the chip's cores have been
 // chosen, and otherwise has every extension, as under qemu.
 func (d Description) EmulatorsCPU() riscv.Extensions {
-	usual := Corvid(MaxKernels).Cores
 	for _, c := range d.Cores {
-		if !slices.ContainsFunc(usual, func(u CoreType) bool { return u.Type == c.Type && u.ISA == c.ISA && u.Clock == c.Clock }) {
+		if !slices.ContainsFunc(usualCores, func(u CoreType) bool { return u.Type == c.Type && u.ISA == c.ISA && u.Clock == c.Clock }) {
 			return 0
 		}
 	}

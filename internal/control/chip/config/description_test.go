@@ -21,7 +21,7 @@ func TestCorvid(t *testing.T) {
 		t.Errorf("core 63 is %+v, and core 64 is %+v", big, little)
 	}
 	for kernels, bigs := range map[int]int{1: 1, 2: 1, 7: 1, 8: 2, 1000: 250} {
-		if d := Corvid(kernels); d.Check() != nil || d.Kernels() != kernels || len(d.Fastest()) != bigs {
+		if d := Corvid(kernels); d.Check() != nil || d.Kernels() != kernels || len(d.Fastest()) != bigs || d.EmulatorsCPU() != MaxCPU {
 			t.Errorf("%d kernels: %+v", kernels, d)
 		}
 	}

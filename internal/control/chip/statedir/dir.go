@@ -95,6 +95,8 @@ type Dir struct {
 	// From outside, Entry is the host that was first reached.
 	Entry        int    `json:"-"`
 	EntryAddress string `json:"-"`
+
+	text string // from which Open has read it
 }
 
 func (d *Dir) Path(name string) string { return filepath.Join(d.State, name) }

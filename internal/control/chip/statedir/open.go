@@ -68,6 +68,7 @@ func readDescription(state, name string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.text = string(text)
 	return d, d.decode(text)
 }
 
@@ -201,6 +202,9 @@ var ErrAnotherChip = errors.New("another is there now")
 // CheckSame fails if the folder has been given to another chip since it was opened. That one numbers its jobs in the same way.
 func (d *Dir) CheckSame() error {
 	if d.IsOutside() {
+		return nil
+	}
+	if text, err := os.ReadFile(d.Path("chip.json")); err == nil && string(text) == d.text {
 		return nil
 	}
 	now, err := Open(d.State)
