@@ -51,6 +51,7 @@ type ReadAhead struct {
 
 	lent     int // bytes
 	out      outflow
+	batching batching
 	recalled bool
 	waiters  node.Queue
 }
@@ -131,7 +132,7 @@ func (r *ReadAhead) Wrote(n *node.Node, wasEmpty bool) {
 		}
 		r.lend(n)
 	}
-	r.answered, r.polled = false, false
+	r.answered, r.polled, r.batching.rests = false, false, part.Of(n).rests.count
 	r.extendAdvance(n)
 }
 

@@ -57,6 +57,9 @@ func (b *Buffer) Bytes() []byte { return b.bytes }
 
 // Put adds a copy of data.
 func (b *Buffer) Put(n *node.Node, data []byte) {
+	if len(data) > cap(b.bytes)-len(b.bytes) { // append would add only a quarter to a long one, and copy each byte five times
+		b.bytes = slices.Grow(b.bytes, len(b.bytes)+len(data))
+	}
 	b.bytes = append(b.bytes, data...)
 	part.Of(n).buffered += uint64(len(data))
 }
