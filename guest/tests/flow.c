@@ -127,6 +127,90 @@ CASE(small_pieces_arrive_in_order) { flow(3000, 4096); }
 CASE(small_pieces_reach_a_reader_with_threads) { threaded = 1, flow(3000, 4096); }
 CASE(large_writes_are_read_in_small_pieces) { flow(60000, 5000); }
 
+/* By now a chip has widened a pipe, and sends its bytes in batches. */
+enum { LONG = 1200000 };
+
+/* These are put and take with no loop over the bytes. */
+static unsigned char pattern[MOST + 251];
+
+static void make_pattern(void) {
+    for (int n = 0; n < sizeof pattern; n++) pattern[n] = n % 251;
+}
+
+static void pour(long size) {
+    CHECK_EQ(write(ends[1], pattern + written % 251, size), size);
+    written += size;
+}
+
+static long drain(long size) {
+    long count = OK(read(ends[0], buffer, size));
+    CHECK(!memcmp(buffer, pattern + taken % 251, count));
+    return taken += count, count;
+}
+
+/* Has a reader on another CPU take LONG bytes, and then obey. Leaves the pipe empty. */
+static pid_t begin_long(long write_size, long read_size) {
+    make_pattern();
+    on_cpu(2);
+    OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, orders));
+    OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, reports));
+    make_ends(0);
+    pid_t reader = CHILD(1, close(ends[1]); read_as(threaded);
+        while (taken < LONG) CHECK(drain(LONG - taken < read_size ? LONG - taken : read_size));
+        CHECK_EQ(write(reports[1], &taken, sizeof taken), sizeof taken);
+        obey());
+    while (written < LONG) pour(LONG - written < write_size ? LONG - written : write_size);
+    CHECK_EQ(report(), LONG);
+    return reader;
+}
+
+#define AFTER_LONG(write_size, read_size, ...) { pid_t reader = begin_long(write_size, read_size); __VA_ARGS__; order(0); EXITS(reader, 0); }
+
+CASE(long_stream_of_small_pieces_ends) { AFTER_LONG(4096, 4096, pour(5); close(ends[1]); CHECK_EQ(take_afar(MOST), 5); CHECK_EQ(take_afar(1), 0)) }
+CASE(long_stream_of_large_pieces_reaches_threads) { threaded = 1; AFTER_LONG(60000, 5000) }
+CASE(long_stream_is_read_in_large_pieces) { AFTER_LONG(3000, MOST, pour(PIECE); pour(5); CHECK_EQ(take_afar(MOST), PIECE + 5)) }
+
+CASE(long_stream_reaches_its_full_width) {
+    make_pattern();
+    make_ends(0);
+    pid_t reader = CHILD(1, close(ends[1]); while (drain(PIECE)); CHECK_EQ(taken, 1500 * PIECE));
+    for (int n = 0; n < 1500; n++) pour(PIECE);
+    close(ends[1]);
+    EXITS(reader, 0);
+}
+
+CASE(long_stream_does_not_wait_for_a_busy_writer) {
+    AFTER_LONG(4096, 4096, for (int turn = 0; turn < 3; turn++) {
+        order(PIECE), pour(7);
+        while (!has(reports[0], POLLIN)) {}
+        CHECK_EQ(report(), 7);
+    })
+}
+
+CASE(long_stream_refuses_what_exceeds_its_size) {
+    AFTER_LONG(4096, 4096, OK(fcntl(ends[1], F_SETFL, O_NONBLOCK)); put(MOST); CHECK_ERR(try_to_put(1), EAGAIN); CHECK(!has(ends[1], POLLOUT)))
+}
+
+CASE(long_stream_shows_no_more_than_its_size) {
+    AFTER_LONG(4096, 4096, pid_t writer = CHILD(0, pour(MOST); pour(MOST));
+        while (unread() < MOST) usleep(1000);
+        usleep(20000);
+        CHECK_EQ(unread(), MOST);
+        CHECK_EQ(fcntl(ends[1], F_SETPIPE_SZ, MOST), MOST);
+        while (taken < LONG + 2 * MOST) take_afar(MOST);
+        EXITS(writer, 0))
+}
+
+CASE(long_stream_keeps_to_a_size_that_has_been_asked_for) {
+    AFTER_LONG(4096, 4096, CHECK_EQ(fcntl(ends[1], F_GETPIPE_SZ), MOST);
+        pid_t writer = CHILD(0, for (int n = 0; n < 17; n++) pour(PIECE));
+        while (unread() < MOST) usleep(1000);
+        usleep(20000);
+        CHECK_EQ(waitpid(writer, NULL, WNOHANG), 0);
+        take_afar(PIECE);
+        EXITS(writer, 0))
+}
+
 /* A full socket is not writable again until much of it has been read. */
 CASE(socket_finds_the_room) {
     for (int polls = 0; polls < 2; polls++) {
