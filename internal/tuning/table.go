@@ -40,6 +40,7 @@ const (
 	Announcements               // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                   // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                 // fs/prefix.go: all names with one prefix are lent
+	Stages                      // sched/stages.go: a stage of a pipeline leaves a kernel that holds its bytes up
 	Dispersal                   // sched/disperse.go: a kernel with far more processes than another sends it some
 
 	// Commits between hosts.
@@ -110,6 +111,7 @@ var names = [count]string{
 	SyncsBeside:      "syncs-beside",
 	OverlappingSyncs: "overlapping-syncs",
 	OwnCopies:        "own-copies",
+	Stages:           "stages",
 	Dispersal:        "dispersal",
 	Turns:            "turns",
 	OldestFirst:      "oldest-first",

@@ -94,12 +94,17 @@ func catch(c chan<- os.Signal, signals []syscall.Signal, routeOf func(sig syscal
 	var blocked abi.SigSet
 	for _, sig := range signals {
 		if listeners.of[sig] == nil {
-			if sig == syscall.SIGPIPE {
-				signal.Ignore(sig) // or else package os dies of a write to stdout, whatever the handler is
+			// Package os dies of a write to a broken stdout unless the runtime ignores or passes on SIGPIPE. To ignore one that is pending would drop it.
+			isBlocked := Inherited().Blocked.Has(abi.Signal(sig))
+			if sig == syscall.SIGPIPE && isBlocked {
+				defer signal.Notify(make(chan os.Signal), sig)
+			} else if sig == syscall.SIGPIPE {
+				signal.Ignore(sig)
 			}
 			routes[sig] = routeOf(sig, swapAction(sig, nil).handler)
-			swapAction(sig, &ours)
-			blocked |= Inherited().Blocked & abi.Signal(sig).Set()
+			if swapAction(sig, &ours); isBlocked {
+				blocked |= abi.Signal(sig).Set()
+			}
 		}
 		if !slices.Contains(listeners.of[sig], c) {
 			listeners.of[sig] = append(listeners.of[sig], c)

@@ -83,3 +83,16 @@ func (d *Description) isLongStream() bool {
 	stream, ok := d.File().(Stream)
 	return ok && stream.ReadAhead().Width() > 0
 }
+
+// IsLocalStream reports whether a capability opens a stream that is kept here, and is not known to be read elsewhere.
+func IsLocalStream(n *node.Node, c Cap) bool {
+	if c.Where(n) != n.ID {
+		return false
+	}
+	d, err := Find(n, c)
+	if err != nil {
+		return false
+	}
+	stream, ok := d.File().(Stream)
+	return ok && !stream.ReadAhead().HasDistantReader()
+}

@@ -128,6 +128,16 @@ func init() { codec.Register((*Thread)(nil)) }
 // Guard implements fs.Guardian.
 func (t *Thread) Guard(c caps.Cap) error { return t.Guards.Stand(t.Task, c) }
 
+// A Stage is for sched/stages.go.
+type Stage struct {
+	// Calls counts the FileCalls that were on streams.
+	Calls uint64
+	// Its review began when the kernel's ticks were Since, or has yet to, and its own were Ticks. Local bytes have passed to or from a thread of this kernel.
+	Since, Ticks, Local uint64
+	// IsLight says that the last review found it better off here.
+	IsLight bool
+}
+
 // Plans is the scheduler's record of a thread on this kernel.
 type Plans struct {
 	// Reservation names the room that is kept for it on another kernel, if any.
@@ -181,6 +191,7 @@ type Plans struct {
 	Callee node.ID
 	// FileCalls counts its reads and writes since it came here.
 	FileCalls uint64
+	Stage     Stage
 	// Yields counts its yields in a row, the last when Ticks was LastYield.
 	Yields, LastYield uint64
 	// ClockSpin counts its readings of the clock in a row, and has what it had done by the last.

@@ -74,7 +74,7 @@ func (d *Departure) Resume(t *proc.Thread) {
 
 // Idle is called when no thread wants the core.
 func (s *Scheduler) Idle() {
-	if s.fetching == 0 {
+	if s.stages.rested = s.node.Ticks; s.fetching == 0 {
 		s.nursery.waiting.WakeAll()
 	}
 }

@@ -32,6 +32,7 @@ type Scheduler struct {
 	errand errand
 
 	balancer  balancer
+	stages    stages
 	nursery   nursery
 	churn     churn
 	pace      pace

@@ -76,7 +76,7 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, Of(t.Node)
 	if r.reservation == (node.Name{}) {
 		noteLoads(n, r.Seen) // so the last kernel with too many hears of the last with too few
-		load, bytes, fits := max(s.demand(r.Job), s.siblings(r)), uint64(0), false
+		load, bytes, fits := max(s.demand(r.Job), s.siblings(r), s.restingStages(r)), uint64(0), false
 		if r.suits(load) {
 			var err error
 			if bytes, fits, err = r.findRoom(t); err != nil {

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/sched"
 	"rookery/internal/kernel/vm"
 )
 
@@ -94,6 +95,9 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 					x.refusal.Unseen = x.left.size(abi.MAX_RW_COUNT)
 				}
 				break
+			}
+			if count >= sched.LeastStreamed && x.cap.Roams && !x.cap.Rights.Has(caps.MayMap) {
+				sched.Of(c.Node).NoteStream(c.Thread, count, caps.IsLocalStream(c.Node, x.cap))
 			}
 			x.done, x.at.Offset = x.done+count, x.at.Offset+int64(count)
 			if !more && x.long != nil && x.long.unfinished != nil {
