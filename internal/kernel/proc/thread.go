@@ -132,10 +132,13 @@ func (t *Thread) Guard(c caps.Cap) error { return t.Guards.Stand(t.Task, c) }
 type Stage struct {
 	// Calls counts the FileCalls that were on streams.
 	Calls uint64
-	// Its review began when the kernel's ticks were Since, or has yet to, and its own were Ticks. Local bytes have passed to or from a thread of this kernel.
-	Since, Ticks, Local uint64
-	// IsLight says that the last review found it better off here.
-	IsLight bool
+	// Its review began when the kernel's ticks were Since, or has yet to, and its own were Ticks.
+	Since, Ticks uint64
+	// It has since Read so many bytes, the last from Source, and Written so many. Local of them have stayed on this kernel.
+	Read, Written, Local uint64
+	Source               node.ID
+	// IsKnown says that it has had a review, and Stays that the last found it better off here.
+	IsKnown, Stays bool
 }
 
 // Plans is the scheduler's record of a thread on this kernel.

@@ -96,9 +96,7 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 				}
 				break
 			}
-			if count >= sched.LeastStreamed && x.cap.Roams && !x.cap.Rights.Has(caps.MayMap) {
-				sched.Of(c.Node).NoteStream(c.Thread, count, caps.IsLocalStream(c.Node, x.cap))
-			}
+			sched.NoteTransfer(c.Thread, x.cap, need == caps.MayRead, count)
 			x.done, x.at.Offset = x.done+count, x.at.Offset+int64(count)
 			if !more && x.long != nil && x.long.unfinished != nil {
 				x.long.end(c)
