@@ -158,7 +158,7 @@ var usualCores = []CoreType{{Type: "big", Clock: 3e9, ISA: ISA(riscv.Zba | riscv
 // chosen, and otherwise has every extension, as under qemu.
 func (d Description) EmulatorsCPU() riscv.Extensions {
 	for _, c := range d.Cores {
-		if !slices.ContainsFunc(usualCores, func(u CoreType) bool { return u.Type == c.Type && u.ISA == c.ISA && u.Clock == c.Clock }) {
+		if !slices.ContainsFunc(usualCores, func(u CoreType) bool { return u.Type == c.Type && u.ISA == c.ISA && u.Clock == c.Clock }) || len(c.Instructions) > 0 {
 			return 0
 		}
 	}
