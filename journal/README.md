@@ -103,6 +103,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [hot-pages.md](hot-pages.md): how that policy was tuned.
 - [spreading-threads.md](spreading-threads.md): threads that leave on trial, runs of pages, and heaps that grow from afar.
 - [teams.md](teams.md): threads leave before they have run, for as many kernels as the host has cores, and go home one by one.
+- [pipelines.md](pipelines.md): long pipes are widened and go in batches, stages are placed by their ticks for each byte, and what a logged byte costs.
 - [short-threaded-tools.md](short-threaded-tools.md): linkers and git cannot spread, so what one kernel spends on them: huge pages made ahead, checkpoints in a pipeline, workers that doze.
 - [surveys.md](surveys.md): the critical paths of cargo and `go build`, and finding out that threads would fight before any leaves.
 - [false-sharing.md](false-sharing.md): eliding locks, against leases in logical time, for the few pages that all threads read.
@@ -172,6 +173,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [a-network.md](a-network.md): the gateway as a client, names by stand-in addresses, and resets on its loss.
 - [views.md](views.md): looking into running jobs, and several users.
 - [round-trips-to-folders.md](round-trips-to-folders.md): what a script pays in a live folder, and why `tar x` stays slow.
+- [tiny-tests.md](tiny-tests.md): where an empty test's time goes, and why the client is not resident.
 - [before-the-runtime.md](before-the-runtime.md): seeing the streams and signals that Go's runtime hides.
 - [one-file-two-roads.md](one-file-two-roads.md): a stream that is also a file of the job's folder, and descriptors that are shared with the host.
 - [when-a-cached-name-is-valid.md](when-a-cached-name-is-valid.md): what the chip may believe of a folder, and why each open asks the host.
