@@ -50,16 +50,22 @@ var (
 	routes    [lastSignal + 1]route
 )
 
-// listeners has the channels of each signal that the handler has been given.
+// A listener that does not wait misses a signal while its channel is full, as with package signal.
+type listener struct {
+	c     chan<- os.Signal
+	waits bool
+}
+
+// listeners has those of each signal that the handler has been given.
 var listeners struct {
 	sync.Mutex
-	of [lastSignal + 1][]chan<- os.Signal
+	of [lastSignal + 1][]listener
 }
 
 // Notify is signal.Notify, which takes two switches of threads for each signal. A signal that has been given to one must not be given to the other.
 func Notify(c chan<- os.Signal, signals ...syscall.Signal) {
 	const faults = 1<<unix.SIGSEGV | 1<<unix.SIGBUS | 1<<unix.SIGFPE | 1<<unix.SIGILL | 1<<unix.SIGTRAP | 1<<unix.SIGSYS
-	err := catch(c, signals, func(sig syscall.Signal, earlier uint64) route {
+	err := catch(listener{c, false}, signals, func(sig syscall.Signal, earlier uint64) route {
 		if faults>>sig&1 != 0 {
 			return route{own: earlier}
 		}
@@ -75,7 +81,7 @@ func Notify(c chan<- os.Signal, signals ...syscall.Signal) {
 // NotifyOfOthers is Notify for the signals that other processes send, and also takes those that the runtime keeps for itself.
 // The runtime still gets each, since two of a kind may have become one. On another architecture it does nothing.
 func NotifyOfOthers(c chan<- os.Signal, signals ...syscall.Signal) error {
-	err := catch(c, signals, func(_ syscall.Signal, earlier uint64) route { return route{max(earlier, ignore), earlier} })
+	err := catch(listener{c, true}, signals, func(_ syscall.Signal, earlier uint64) route { return route{max(earlier, ignore), earlier} })
 	if err == errors.ErrUnsupported {
 		return nil
 	}
@@ -83,7 +89,7 @@ func NotifyOfOthers(c chan<- os.Signal, signals ...syscall.Signal) error {
 }
 
 // catch gives the handler those of some signals that it does not have yet.
-func catch(c chan<- os.Signal, signals []syscall.Signal, routeOf func(sig syscall.Signal, earlier uint64) route) error {
+func catch(l listener, signals []syscall.Signal, routeOf func(sig syscall.Signal, earlier uint64) route) error {
 	if err := openPipe(); err != nil {
 		return err
 	}
@@ -106,8 +112,8 @@ func catch(c chan<- os.Signal, signals []syscall.Signal, routeOf func(sig syscal
 				blocked |= abi.Signal(sig).Set()
 			}
 		}
-		if !slices.Contains(listeners.of[sig], c) {
-			listeners.of[sig] = append(listeners.of[sig], c)
+		if !slices.Contains(listeners.of[sig], l) {
+			listeners.of[sig] = append(listeners.of[sig], l)
 		}
 	}
 	if blocked != 0 {
@@ -145,14 +151,17 @@ var openPipe = sync.OnceValue(func() error {
 	return nil
 })
 
-// tell passes over a channel that is full, as package signal does.
 func tell(sig syscall.Signal) {
 	listeners.Lock()
-	defer listeners.Unlock()
-	for _, c := range listeners.of[sig] {
+	all := listeners.of[sig]
+	listeners.Unlock()
+	for _, l := range all {
 		select {
-		case c <- sig:
+		case l.c <- sig:
 		default:
+			if l.waits {
+				l.c <- sig
+			}
 		}
 	}
 }
