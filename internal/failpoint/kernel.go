@@ -6,6 +6,8 @@ const (
 	StayFresh Name = "StayFresh"
 	// ForgetAside frees the descriptors that are set aside in a block which comes back.
 	ForgetAside Name = "ForgetAside"
+	// KeepForgoneBlock takes in a block that comes with an escort, though it has been given back ahead.
+	KeepForgoneBlock Name = "KeepForgoneBlock"
 	// CloseBelowBlock closes below the block that open is served from, with no recall.
 	CloseBelowBlock Name = "CloseBelowBlock"
 	// ReuseDelegatedDescriptor gives out a descriptor that is delegated.
@@ -20,6 +22,8 @@ const (
 	DeltaAgainstFirst Name = "DeltaAgainstFirst"
 	// LoseShedPage brings a shed page back without its bytes.
 	LoseShedPage Name = "LoseShedPage"
+	// EncloseDisputedRange encloses a range that is being changed, or of which another kernel has a page.
+	EncloseDisputedRange Name = "EncloseDisputedRange"
 	// KeepOffersOpen changes a mapping that is on offer.
 	KeepOffersOpen Name = "KeepOffersOpen"
 	// UnlistedOfferTaker does not list a kernel for the offers that it took.

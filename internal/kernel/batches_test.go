@@ -27,8 +27,7 @@ func TestALongStreamGoesInBatches(t *testing.T) {
 		}
 		return messages
 	}
-	narrow, wide := messagesWithout(tuning.SetOf(tuning.WidePipes)), messagesWithout(0)
-	t.Log(narrow, wide)
+	narrow, wide := messagesWithout(tuning.SetOf(tuning.WidePipes)), messagesWithout(tuning.Set{})
 	if 2*wide > narrow {
 		t.Errorf("it took %d messages, and %d with no batches", wide, narrow)
 	}

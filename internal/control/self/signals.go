@@ -103,7 +103,7 @@ func catch(l listener, signals []syscall.Signal, routeOf func(sig syscall.Signal
 			// Package os dies of a write to a broken stdout unless the runtime ignores or passes on SIGPIPE. To ignore one that is pending would drop it.
 			isBlocked := Inherited().Blocked.Has(abi.Signal(sig))
 			if sig == syscall.SIGPIPE && isBlocked {
-				defer signal.Notify(make(chan os.Signal), sig)
+				defer signal.Notify(make(chan os.Signal, 1), sig)
 			} else if sig == syscall.SIGPIPE {
 				signal.Ignore(sig)
 			}

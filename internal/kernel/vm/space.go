@@ -24,11 +24,16 @@ type Space struct {
 	arenas []*arena // in order
 	// mapsShared says that there has been a shared mapping.
 	mapsShared bool
-	records    uint64 // its share of Memory.records
-	fetched    int64  // pages, since TakeFetched
-	divided    uint64 // pages, since TakeDivided
-	tour       tour
-	watched    bool
+	// large says that it has mapped a program as large as a compiler (ahead.go).
+	large   bool
+	records uint64 // its share of Memory.records
+	fetched int64  // pages, since TakeFetched
+	divided uint64 // pages, since TakeDivided
+	tour    tour
+	lenders []*arena // the arenas that may have lent this kernel a range
+	// handsOver says that another kernel has unmapped a small range of this one's.
+	handsOver bool
+	watched   bool
 	// countsFetches says that its threads are modelled (fetched.go).
 	countsFetches bool
 	frozen        bool
@@ -180,7 +185,7 @@ func (d *dropSpace) Serve(t *node.Task) (any, error) {
 // free wakes the requests that are left over, which are guesses that nobody waits for.
 func (s *Space) free(after *Aftermath) {
 	if s.view != nil {
-		s.view.Close()
+		s.view.End()
 		s.view = nil
 	}
 	s.memory.unview(s)
@@ -202,6 +207,7 @@ func (s *Space) free(after *Aftermath) {
 func (s *Space) View() *riscv.View {
 	if s.view == nil {
 		s.view = s.memory.node.Core.NewView(s)
+		s.tellViewOfSize()
 	}
 	return s.view
 }

@@ -17,13 +17,16 @@ import (
 	"unicode"
 
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/image"
 )
 
 // A Link is an attachment to a folder's gateway.
 type Link interface {
 	// Send and Receive fail with ErrExpired if another Link may be asked for.
-	Send(ctx context.Context, message any) error
+	Send(ctx context.Context, messages ...any) error
 	Receive(ctx context.Context) (any, error)
+	// HasMore reports whether another message has begun to arrive.
+	HasMore() bool
 	// Close fails unless the chip has had all that was sent.
 	Close() error
 }
@@ -105,11 +108,12 @@ type session struct {
 	protected     map[event]bool                  // the files that the chip has been told it cannot write, because of the guard
 	recent        []event                         // names: see noteUse
 	given         []event                         // the same for files that were fetched unasked, whose use the server never hears of
-	listed        []*directory                    // see noteListed
 	fetches       int                             // since it was last idle
+	idleAt        int64                           // when that was
 	handles       handles
 	views         map[foldermsg.FileID]*view
-	replay        *replay // while changes with no record are made again
+	packs         map[image.Hash]bool // see hasCopy
+	replay        *replay             // while changes with no record are made again
 	// unlinked has the versions in which the chip has left files by removing one of their names. It may know the others by another Handle.
 	unlinked map[foldermsg.FileID]foldermsg.Version
 	suspects []conflict // see judgeSuspects
@@ -169,7 +173,7 @@ func (s *server) run(ctx context.Context) error {
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{}, layered: map[*directory]map[string]bool{},
 			paths: map[foldermsg.FileID]int{}, restless: map[foldermsg.FileID]bool{}, stories: map[event]foldermsg.Story{},
 			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{},
-			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
+			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{}, packs: map[image.Hash]bool{},
 		}
 		err = s.converse(ctx)
 		if failure := s.endSession(ctx, errors.Is(err, ErrExpired)); failure != nil {
@@ -211,29 +215,49 @@ func (s *server) endSession(ctx context.Context, goesOn bool) (err error) {
 type arrival struct {
 	message any
 	err     error
+	// more says that another has come with it.
+	more bool
 }
 
 func listen(ctx context.Context, link Link) <-chan arrival {
 	arrivals := make(chan arrival, 1<<15) // more than a gateway has in flight, so that no Ping waits behind them
 	go func() {
-		for next := (arrival{}); next.err == nil; {
-			next.message, next.err = link.Receive(ctx)
-			switch next.message.(type) {
-			case foldermsg.Ping:
-				if next.err = link.Send(ctx, next.message); next.err == nil {
-					continue
+		for {
+			batch := receiveBatch(ctx, link)
+			for i, next := range batch {
+				next.more = i+1 < len(batch)
+				select {
+				case arrivals <- next:
+				case <-ctx.Done():
+					return
 				}
-			case foldermsg.Dismissed:
-				next.err = ErrExpired
-			}
-			select {
-			case arrivals <- next:
-			case <-ctx.Done():
-				return
+				if next.err != nil {
+					return
+				}
 			}
 		}
 	}()
 	return arrivals
+}
+
+// receiveBatch returns messages that have come together, but for Pings, which it answers. An error is the last.
+func receiveBatch(ctx context.Context, link Link) (batch []arrival) {
+	const most = 64
+	for len(batch) == 0 || len(batch) < most && link.HasMore() {
+		var next arrival
+		switch next.message, next.err = link.Receive(ctx); next.message.(type) {
+		case foldermsg.Ping:
+			if next.err = link.Send(ctx, next.message); next.err == nil {
+				continue
+			}
+		case foldermsg.Dismissed:
+			next.err = ErrExpired
+		}
+		if batch = append(batch, next); next.err != nil {
+			break
+		}
+	}
+	return batch
 }
 
 // converse is one session. It always ends with an error.
@@ -279,9 +303,7 @@ func (s *server) converse(ctx context.Context) error {
 		}
 		select {
 		case next := <-arrivals:
-			if err = s.handleAll(ctx, next, arrivals); err == nil && len(arrivals) == 0 {
-				err = s.sendKept(ctx)
-			}
+			err = s.handleAll(ctx, next, arrivals)
 		case <-s.wake:
 			err = s.takeShares(ctx)
 		case <-events:
@@ -361,10 +383,19 @@ func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan ar
 			return err
 		}
 	}
-	if next.err != nil || next.message == nil {
+	if next.err == nil && next.message != nil {
+		next.err = s.handle(ctx, next.message)
+	}
+	if next.err != nil || next.more || len(arrivals) > 0 {
 		return next.err
 	}
-	return s.handle(ctx, next.message)
+	if err := s.sendKept(ctx); err != nil {
+		return err
+	}
+	if c, is := next.message.(foldermsg.Change); is && c.Awaited { // its own events, which the next would have to look at first
+		return s.reportEvents(ctx)
+	}
+	return nil
 }
 
 func (s *server) handle(ctx context.Context, message any) error {
@@ -403,6 +434,7 @@ func (s *server) serve(ctx context.Context, request any) error {
 	if err := s.endRest(); err != nil {
 		return err
 	}
+	s.forgetPacks()
 	check, isCheck := request.(foldermsg.Check)
 	if _, isChange := request.(foldermsg.Change); isChange || isCheck && !check.Brief { // each job begins with a Check
 		s.idle = false
@@ -484,7 +516,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 }
 
 func (s *server) becomeIdle() error {
-	s.idle, s.recent, s.listed, s.fetches = true, nil, nil, 0
+	s.idle, s.recent, s.fetches, s.idleAt = true, nil, 0, time.Now().UnixNano()
 	clear(s.inUse)
 	s.dropViews()
 	clear(s.unlinked)
