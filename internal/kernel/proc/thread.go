@@ -130,6 +130,19 @@ func init() { codec.Register((*Thread)(nil)) }
 // Guard implements fs.Guardian.
 func (t *Thread) Guard(c caps.Cap) error { return t.Guards.Stand(t.Task, c) }
 
+// A Stage is for sched/stages.go.
+type Stage struct {
+	// Calls counts the FileCalls that were on streams.
+	Calls uint64
+	// Its review began when the kernel's ticks were Since, or has yet to, and its own were Ticks.
+	Since, Ticks uint64
+	// It has since Read so many bytes, the last from Source, and Written so many. Local of them have stayed on this kernel.
+	Read, Written, Local uint64
+	Source               node.ID
+	// IsKnown says that it has had a review, and Stays that the last found it better off here.
+	IsKnown, Stays bool
+}
+
 // Plans is the scheduler's record of a thread on this kernel.
 type Plans struct {
 	// Reservation names the room that is kept for it on another kernel, if any.
@@ -183,6 +196,7 @@ type Plans struct {
 	Callee node.ID
 	// FileCalls counts its reads and writes since it came here.
 	FileCalls uint64
+	Stage     Stage
 	// MadeFile says that it has asked to make a file since then. That stays here, and from afar each use would be a round trip.
 	MadeFile bool
 	// Yields counts its yields in a row, the last when Ticks was LastYield.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -88,21 +89,74 @@ func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
 		}
 	}
 	c.made[kernel] = claim
+	if all, isAmple := c.addToSum(claim, before); isAmple {
+		return all
+	}
+	others, files := c.addUp(name)
+	if files > fewClaims {
+		c.noteSum(others.Join(claim))
+	}
+	return others
+}
+
+// To add up the claims of hundreds of seats takes milliseconds. So whoever has done so notes the sum, in the length of one more file. While that
+// is fresh and far below what is free, a small claim is only added to it. Two that do so at once may lose one of them, and the margin is for that.
+const (
+	fewClaims = 64 // files
+	sumFresh  = 500 * time.Millisecond
+	// sumName has the sum, and the time of summedName says when all were last added up.
+	sumName, summedName = "sum", "summed"
+)
+
+func (c *claims) noteSum(all replica.Claim) {
+	sum := all.Total()
+	if all.Wanted > 0 { // everybody must look
+		sum = c.Free()
+	}
+	c.set(sumName, sum)
+	c.set(summedName, 1)
+	_ = os.Chtimes(filepath.Join(c.dir, summedName), time.Time{}, time.Now()) // or else others add up again
+}
+
+// addToSum returns a claim that is no smaller than all, if the sum shows that there is ample room for it.
+func (c *claims) addToSum(claim, before replica.Claim) (all replica.Claim, isAmple bool) {
+	const smallPart, slightPart, margin = 64, 8, 2
+	summed, err := os.Lstat(filepath.Join(c.dir, summedName))
+	if err != nil || time.Since(summed.ModTime()).Abs() > sumFresh {
+		return all, false
+	}
+	sum, err := os.Lstat(filepath.Join(c.dir, sumName))
+	if err != nil {
+		return all, false
+	}
+	free, growth := c.Free(), max(0, claim.Total()-before.Total())
+	all = replica.Claim{Files: sum.Size() + growth, Wanted: claim.Wanted}
+	if claim.Total() > free/smallPart || !all.LeavesAmple(free/margin) {
+		return all, false
+	}
+	if growth > free/slightPart/int64(c.chip.Kernels) {
+		c.set(sumName, all.Files)
+	}
+	return all, true
+}
+
+// addUp joins all claims but one, and counts their files.
+func (c *claims) addUp(but string) (others replica.Claim, files int) {
 	var one replica.Claim
 	partsOfOne := parts(&one)
 	entries, _ := os.ReadDir(c.dir)
 	for _, e := range entries {
 		suffix := filepath.Ext(e.Name())
-		if partsOfOne[suffix] == nil || e.Name() == name+suffix || !c.stands(e.Name()) {
+		if partsOfOne[suffix] == nil || e.Name() == but+suffix {
 			continue
 		}
-		if info, err := e.Info(); err == nil { // it may just have been withdrawn
+		if info, err := e.Info(); err == nil && info.Size() > 0 && c.stands(e.Name()) {
 			one = replica.Claim{}
 			*partsOfOne[suffix] = info.Size()
 			others = others.Join(one)
 		}
 	}
-	return others
+	return others, len(entries)
 }
 
 // logsEach is how many times its MaxLog is kept free for a kernel's log, on all its seats and with the garbage of journals.
@@ -138,11 +192,9 @@ func sizeOf(dir, pattern string) (bytes int64) {
 	return bytes
 }
 
+// set removes no file. That would lock the folder, and on a full host all who wait for a lock then wait for a core too.
 func (c *claims) set(name string, bytes int64) {
-	path := filepath.Join(c.dir, name)
-	if bytes == 0 {
-		os.Remove(path)
-	} else if os.Truncate(path, bytes) != nil {
+	if path := filepath.Join(c.dir, name); os.Truncate(path, bytes) != nil {
 		_ = os.Mkdir(c.dir, 0o700)
 		_ = os.WriteFile(path, nil, 0o600)
 		_ = os.Truncate(path, bytes)
