@@ -47,6 +47,9 @@ func (p *Path) open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			tellOpen(t.Node, p.found.Ref)
 			return p.ticket(t.Node, file.begin(t.Node, accessOf(flags)), flags), nil
 		}
+		if err := p.awaitDescriptor(t); err != nil {
+			return caps.Ticket{}, err
+		}
 		if ticket, err := p.openHeld(t, flags); !p.stale(err) {
 			return ticket, err
 		}
@@ -188,7 +191,7 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 }
 
 func (p *Path) openComputed(t *node.Task, flags uint32) (caps.Ticket, error) {
-	file := &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job, by: p.caller.Credentials}
+	file := &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job, pids: p.caller.pidsOf(p.found.Volume), by: p.caller.Credentials}
 	if provider := file.addressed(); provider != nil {
 		version, err := provider.Version(t, &p.ask, p.found.Inode.Serial)
 		if err != nil {

@@ -29,6 +29,7 @@ type Caller struct {
 	Printer node.Name
 	// SeesSysroot is for the walks that look in the job's sysroot first, if it has one (hostroot.go).
 	SeesSysroot bool
+	escort      *caps.Escort // of an open: see escort.go
 }
 
 // A Guardian has a revoke of a capability interrupt its system call, and wait for that to end: see caps.Guards.
@@ -105,6 +106,7 @@ type progress struct {
 	detour      *detour
 	aliases     *aliasSearch
 	printed     node.Round
+	wasSilent   bool // in the place of that
 	followed    bool // open is set
 	opensAtHome bool // the file has turned out to be a program
 	holdsMoves  bool // the rename has met errMoves
@@ -461,7 +463,7 @@ func (p *Path) link(t *node.Task) (Link, error) {
 	case p.finder.ask.Begun():
 		return Link{Cap: p.via}, nil
 	}
-	link, err := providers[p.found.Volume.Kind].Link(t, p.finder.begin(&p.caller), p.found.Inode.Serial)
+	link, err := providers[p.found.Volume.Kind].Link(t, p.finder.begin(&p.caller, p.found.Volume), p.found.Inode.Serial)
 	p.finder.end(err)
 	return link, err
 }
