@@ -29,6 +29,7 @@ const (
 	StreamLoans                  // caps/readahead.go: a stream's bytes are lent to its reader
 	ReplyLoans                   // caps/reply.go: a reply is lent to the kernel that has just asked
 	Advances                     // caps/advance.go: a long stream is sent ahead of its reader
+	WidePipes                    // ipc/wide.go: a pipe that has carried much between kernels takes more, and goes in batches
 	Lodging                      // caps/lodge.go: a file goes to the kernel that uses it most
 	FilesFollow                  // caps/follow.go: a file that one thread uses goes where that does
 	RoamingEpolls                // poll/roaming.go: a new epoll may move
@@ -44,6 +45,7 @@ const (
 	NameLoans                    // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                  // fs/prefix.go: all names with one prefix are lent
 	SettledScripts               // sched/depart.go, churn.go: a script leaves its many kin before it makes files, and then stays with those
+	Stages                       // sched/stages.go: a stage of a pipeline is moved by what it computes for each byte
 	Dispersal                    // sched/disperse.go: a kernel with far more processes than another sends it some
 
 	// Commits between hosts.
@@ -61,12 +63,15 @@ const (
 	Rushing          // replays.go: a replay takes a higher priority
 	BoundLoops       // manners.go: on a full host a paced loop keeps to a few cores
 	LoopsFollowTurns // manners.go: such a loop goes to its turn's core
+	PinnedLoops      // occupancy.go: while every core has a turn, such a loop keeps to one
 	NicerLoops       // manners.go: a paced instance gives way to the keepers
 	Slack            // slack.go: a paced kernel lets its timers and mail gather
+	LongSlack        // slack.go: for longer, while it is seldom hurried
 	Hurrying         // slack.go: urgent mail ends that
 	Gaps             // pace.go: a kernel that hears from many sides leaves a gap between its windows
 	QuietChores      // replica/tracker.go: a paced kernel's second backup is sent its entries as mail
 	Pieces           // snapshot/stage.go: a checkpoint is written in pieces, while its kernel goes on
+	Staggering       // replica/saver.go: a kernel that has become paced takes its first checkpoint early, by chance
 	Humility         // ration.go: a computation gives way to paced work
 	Ration           // ration.go: but not for a part of the time
 	ShortSlices      // replica/engine.go: a kernel whose pages others ask for looks at its mail more often
@@ -100,6 +105,7 @@ var names = [count]string{
 	StreamLoans:      "stream-loans",
 	ReplyLoans:       "reply-loans",
 	Advances:         "advances",
+	WidePipes:        "wide-pipes",
 	Lodging:          "lodging",
 	FilesFollow:      "files-follow",
 	RoamingEpolls:    "roaming-epolls",
@@ -118,6 +124,7 @@ var names = [count]string{
 	OverlappingSyncs: "overlapping-syncs",
 	OwnCopies:        "own-copies",
 	SettledScripts:   "settled-scripts",
+	Stages:           "stages",
 	Dispersal:        "dispersal",
 	Turns:            "turns",
 	OldestFirst:      "oldest-first",
@@ -127,12 +134,15 @@ var names = [count]string{
 	Rushing:          "rushing",
 	BoundLoops:       "bound-loops",
 	LoopsFollowTurns: "loops-follow-turns",
+	PinnedLoops:      "pinned-loops",
 	NicerLoops:       "nicer-loops",
 	Slack:            "slack",
+	LongSlack:        "long-slack",
 	Hurrying:         "hurrying",
 	Gaps:             "gaps",
 	QuietChores:      "quiet-chores",
 	Pieces:           "pieces",
+	Staggering:       "staggering",
 	Humility:         "humility",
 	Ration:           "ration",
 	ShortSlices:      "short-slices",

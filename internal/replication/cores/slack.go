@@ -8,24 +8,18 @@ import "rookery/internal/tuning"
 //
 // A thread that computes, or has fallen behind, has no such time to spare. The messages that it causes are urgent, and
 // hurry their receivers. So whatever the slack costs a thread, it makes up for later.
-//
-// On a host that cannot keep up, all threads fall behind. To hurry them all would make each dearer. So there even a hurried kernel
-// keeps some slack, but little: the busiest threads need a round trip every 14 ms, and must be able to catch up.
 const (
 	// The slack grows from leastSlack to mostSlack as the host goes from easyBusy to fullyBusy, or its timers become crowdedLateness late.
 	leastSlack, mostSlack = 6 * millisecond, 13 * millisecond
 	easyBusy, fullyBusy   = 0.35, 0.85
 	crowdedLateness       = millisecond
-	// A hurried kernel's slack grows from none to hurriedSlack, as its timers become twice as late as that. Until then it would
-	// save few windows, and slow every call of a linker or a script.
-	hurriedSlack = 2 * millisecond
-	// Between hosts a call takes milliseconds whatever the slack, so there a hurried kernel has none. Any other has farSlack, unless
+	// Between hosts a call takes milliseconds whatever the slack, so there a kernel has only farSlack, unless
 	// many kernels share a core. It then has slackPerKernel for each of those, or their windows would fill that core.
 	farSlack, slackPerKernel = 3 * millisecond, 1500 * microsecond
 	// busyPeriod is how often Load.Busy is read.
 	busyPeriod = second
-	// hurryTime is how long after an urgent batch the mail that it has overtaken may come.
-	hurryTime = 2 * millisecond
+	// hurryTime is how long after an urgent batch a window may take to come: the mail that it has overtaken is on its way, or the engine is busy.
+	hurryTime = 20 * millisecond
 )
 
 // Load is what an instance knows of its host.
@@ -66,6 +60,13 @@ func (l *Load) shortage() float64 {
 	return max(between(l.Busy, easyBusy, fullyBusy), between(l.Lateness, 0, crowdedLateness))
 }
 
+// The most slack grows from mostSlack to longSlack while few of a kernel's windows are hurried. Once many are, its threads
+// cannot keep up, and more slack would only lengthen their waits.
+const (
+	longSlack               = 20 * millisecond
+	fewHurried, manyHurried = 0.3, 0.6
+)
+
 // A Slack is the time that a kernel lets pass between windows, though it has something to apply.
 type Slack struct {
 	Load     *Load
@@ -74,12 +75,14 @@ type Slack struct {
 	Paced bool
 	// hurriedUntil is how long it is hurried, unless a window with inputs comes first.
 	hurriedUntil int64
+	// hurriedPart is the part of its latest windows that were hurried, or had no slack.
+	hurriedPart float64
 }
 
 // Hurry says that urgent mail has come.
 func (s *Slack) Hurry(now int64) {
 	if s.Switches.On(tuning.Hurrying) {
-		s.hurriedUntil = now + s.hurried() + hurryTime
+		s.hurriedUntil = now + hurryTime
 	}
 }
 
@@ -90,6 +93,12 @@ func (s *Slack) Proposed(now int64, hasInputs bool) {
 	} else if s.Paced && s.Switches.On(tuning.Slack) {
 		s.Switches.Count(tuning.Slack)
 	}
+	const memory = 32 // windows
+	if s.hurriedPart -= s.hurriedPart / memory; !s.Paced || now < s.hurriedUntil {
+		s.hurriedPart += 1.0 / memory
+	} else if s.usual() > mostSlack {
+		s.Switches.Count(tuning.LongSlack)
+	}
 	if hasInputs {
 		s.hurriedUntil = 0
 	}
@@ -97,24 +106,18 @@ func (s *Slack) Proposed(now int64, hasInputs bool) {
 
 // usual is the slack of a kernel that nobody waits for.
 func (s *Slack) usual() int64 {
-	return leastSlack + int64(s.Load.shortage()*float64(mostSlack-leastSlack))
-}
-
-// hurried is the slack of a kernel that somebody waits for.
-func (s *Slack) hurried() int64 {
-	if s.Load.ManyHosts {
-		return 0
+	most := float64(mostSlack)
+	if !s.Load.ManyHosts && s.Switches.On(tuning.LongSlack) {
+		most += (1 - between(s.hurriedPart, fewHurried, manyHurried)) * float64(longSlack-mostSlack)
 	}
-	return int64(between(s.Load.Lateness, crowdedLateness, 2*crowdedLateness) * float64(hurriedSlack))
+	return leastSlack + int64(s.Load.shortage()*(most-float64(leastSlack)))
 }
 
 // Length is the slack now.
 func (s *Slack) Length(now int64) int64 {
 	switch {
-	case !s.Paced || !s.Switches.On(tuning.Slack):
+	case !s.Paced || !s.Switches.On(tuning.Slack) || now < s.hurriedUntil:
 		return 0
-	case now < s.hurriedUntil:
-		return s.hurried()
 	case s.Load.ManyHosts:
 		return min(max(farSlack, int64(s.Load.KernelsPerCore)*slackPerKernel), s.usual())
 	}
