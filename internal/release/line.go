@@ -13,7 +13,7 @@ import (
 var (
 	// above are the packages that nothing inside imports. They use a chip as any client does.
 	above = []string{
-		"internal/control/debian", "internal/control/warm", "internal/storage/hostfile/disktest", "internal/storage/image/oci",
+		"internal/control/debian", "internal/storage/hostfile/disktest", "internal/storage/image/oci",
 		"internal/harness/bench", "internal/harness/check", "internal/harness/demo", "internal/harness/need", "internal/harness/rig", "internal/harness/seeds",
 		"internal/observe/fabric", "internal/observe/insight", "internal/observe/pipeline", "internal/observe/record", "internal/observe/web",
 	}
