@@ -42,6 +42,12 @@ CASE(every_open_file_has_its_file_system) {
     CHECK_EQ(system_of(open("/dev/pts", O_RDONLY)), DEVPTS_SUPER_MAGIC);
 }
 
+CASE(master_has_the_name_of_its_ptmx) {
+    int master = new_master();
+    on_cpu(1);
+    CHECK(strstr(ttyname(master) ?: "", "/ptmx"));
+}
+
 CASE(empty_path_is_not_a_null_one) {
     int fd = OK(creat("file", 0600));
     struct { struct file_handle header; char room[128]; } handle = {.header.handle_bytes = 128};

@@ -100,6 +100,13 @@ func TerminalStat(id TerminalID, owner uint32) abi.Stat {
 	return a.stat(id.file())
 }
 
+// MasterStat is the same for the ptmx that has made it.
+func MasterStat(id TerminalID) abi.Stat {
+	a := devices{}.Attributes(ptmxFile)
+	a.Links = 1
+	return a.stat(Ref{id.file().Volume, node.Name{Serial: ptmxFile}})
+}
+
 // devices is the Provider of /dev. Nobody knows all the terminals, so /dev/pts lists none of them, has
 // a node for every number, and leaves it to open to tell.
 type devices struct{}

@@ -72,9 +72,7 @@ func (m *master) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 
 func (tty *terminal) inputFull() bool { return tty.input.Len()+len(tty.lines) >= queueSize }
 
-func (m *master) Stat(*node.Task, *caps.Call) (abi.Stat, error) {
-	return abi.Stat{Mode: abi.S_IFCHR | 0o666, Nlink: 1, Rdev: fs.PtmxDevice}, nil
-}
+func (m *master) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return fs.MasterStat(m.tty.id), nil }
 
 // Terminal tells package fs that it is no pipe.
 func (*master) Terminal() {}
