@@ -146,6 +146,24 @@ CASE(loopback_is_a_virtual_device) {
     HOLDS("/sys/class/net/lo/uevent", "INTERFACE=lo\nIFINDEX=1\n");
 }
 
+static struct __ptrace_syscall_info next_call_stop(pid_t child) {
+    struct __ptrace_syscall_info info = {0};
+    while (!info.op) OK(ptrace(PTRACE_SYSCALL, child, 0, 0)), wait_status(child), OK(ptrace(PTRACE_GET_SYSCALL_INFO, child, sizeof info, &info));
+    return info;
+}
+
+CASE(tracer_sees_a_sleep_resumed_by_restart_syscall) {
+    enum { ERESTART_RESTARTBLOCK = 516 };
+    pid_t child = CHILD(2, OK(ptrace(PTRACE_TRACEME, 0, 0, 0)), raise(SIGSTOP), syscall(SYS_nanosleep, &(struct timespec){1000, 0}, NULL));
+    wait_status(child), OK(ptrace(PTRACE_SETOPTIONS, child, 0, PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL));
+    for (struct __ptrace_syscall_info at = {0}; at.op != PTRACE_SYSCALL_INFO_ENTRY || at.entry.nr != SYS_nanosleep;) at = next_call_stop(child);
+    OK(kill(child, SIGWINCH));
+    CHECK_EQ(next_call_stop(child).exit.rval, -ERESTART_RESTARTBLOCK);
+    CHECK_EQ(next_call_stop(child).entry.nr, SYS_restart_syscall);
+    OK(kill(child, SIGKILL));
+    DIES(child, SIGKILL);
+}
+
 MOUNT_CASE(tracer_sees_a_senders_user_as_the_tracee_does) {
     pid_t child = CHILD(2, OK(ptrace(PTRACE_TRACEME, 0, 0, 0)), OK(unshare(CLONE_NEWUSER)), raise(SIGUSR1));
     CHECK_EQ(WSTOPSIG(wait_status(child)), SIGUSR1);

@@ -150,9 +150,11 @@ const (
 	ERESTARTNOINTR Errno = 513
 	// ERESTARTNOHAND becomes EINTR whenever a handler runs.
 	ERESTARTNOHAND Errno = 514
+	// ERESTART_RESTARTBLOCK is only shown to a tracer, in the place of that, for a call that will keep its deadline.
+	ERESTART_RESTARTBLOCK Errno = 516
 )
 
-// Restarts reports whether it is one of those three.
+// Restarts reports whether it is one of the first three.
 func (e Errno) Restarts() bool { return e >= ERESTARTSYS && e <= ERESTARTNOHAND }
 
 var errnoNames = [...]string{

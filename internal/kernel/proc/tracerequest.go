@@ -180,12 +180,22 @@ func words(values ...uint64) []byte {
 
 // shownRegisters has the pc in place of x0. A call that was interrupted shows why at its own end, and afterwards is about to be made again.
 func (t *Thread) shownRegisters() [32]uint64 {
-	x := t.Registers.X
-	if x[0] = t.nextPC(); t.traceStop.call == abi.PTRACE_SYSCALL_INFO_EXIT && t.interrupted != 0 {
-		x[0], x[abi.RegA0] = t.Registers.PC, -uint64(t.interrupted)
+	const restartSyscall = 128
+	x, why := t.Registers.X, t.interrupted
+	resumes := t.deadline != 0 && slices.Contains(resumedByRestart, callName(x[abi.RegA7]))
+	if resumes && why == abi.ERESTARTNOHAND {
+		why = abi.ERESTART_RESTARTBLOCK
+	}
+	if x[0] = t.nextPC(); t.traceStop.call == abi.PTRACE_SYSCALL_INFO_EXIT && why != 0 {
+		x[0], x[abi.RegA0] = t.Registers.PC, -uint64(why)
+	} else if resumes && t.traceStop.call == abi.PTRACE_SYSCALL_INFO_ENTRY {
+		x[abi.RegA7] = restartSyscall
 	}
 	return x
 }
+
+// resumedByRestart are the calls that Linux goes on with in restart_syscall, if they have begun to wait for a length of time.
+var resumedByRestart = []string{"nanosleep", "clock_nanosleep", "futex"}
 
 // exchangeRegisters returns a set of registers, after it has put input at the start of that.
 func (t *Thread) exchangeRegisters(set uint64, input []byte) (b []byte, _ error) {
@@ -204,6 +214,9 @@ func (t *Thread) exchangeRegisters(set uint64, input []byte) (b []byte, _ error)
 			r.PC, t.interrupted, t.deadline = x[0]&^1, 0, 0
 		} else {
 			x[abi.RegA0] = r.X[abi.RegA0]
+		}
+		if x[abi.RegA7] == old[abi.RegA7] {
+			x[abi.RegA7] = r.X[abi.RegA7]
 		}
 		copy(r.X[1:], x[1:])
 	case set == abi.NT_PRFPREG:
