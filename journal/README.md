@@ -137,6 +137,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [ptrace.md](ptrace.md): tracing across kernels, the layout of addresses, and `rseq`.
 - [guest-mounts.md](guest-mounts.md): mounts and namespaces for guests, free for a job that has none.
 - [pid-namespaces.md](pid-namespaces.md): numbers that are translated only at the guest's edge, and a seed's own pids and inodes.
+- [five-suites.md](five-suites.md): the tests of strace, systemd, libuv, GLib and CPython beside a riscv64 Linux, and what they found.
 - [the-queue.md](the-queue.md): jobs that wait for cores and memory, and going on without a blocked kernel.
 - [habits.md](habits.md): asking together for the pages that a thread regains in every round.
 - [rounds.md](rounds.md): rounds, barriers and pipelines of threads, and what is left of linkers' overhead.

@@ -36,4 +36,4 @@ On a chip that stays up the guest runs in a process that the harness does not wa
 A report's name has a hash of the program's path and arguments. With a pid, a second run would leave two reports of each test. With a counter, tests of one name that run side by side could be paired wrongly.
 
 ## Not done
-PID namespaces, and so sbuild's unshare mode. The suites of strace, systemd, libuv, GLib and CPython were not run.
+[PID namespaces](pid-namespaces.md) and [five more suites](five-suites.md) came later.
