@@ -34,6 +34,7 @@ type Scheduler struct {
 	warmUntil int64
 
 	balancer  balancer
+	stages    stages
 	nursery   nursery
 	churn     churn
 	pace      pace
