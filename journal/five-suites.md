@@ -22,7 +22,7 @@ Programs that test a kernel's corners by accident find what our own tests did no
 | strace | 1,407 | 44 | 1,053 | 346 | 8 | 0 of the 5 that ran there |
 | systemd | 322 | 18 | 278 | 31 | 13 | 6 |
 | libuv | 444 | 8 | 433 | 10 | 1 | 1 |
-| GLib | 324 | 1 | GLIBPASS | 1 | 1 | 1 |
+| GLib | 324 | 1 | 320 | 1 | 1 | 1 |
 | CPython | 480 | 4 | 467 | 9 | 4 | 2 of the 2 that ran there |
 
 "Before" already had PID namespaces. strace and systemd ran whole again after the fixes. For the others only what had failed or run out of time did.
@@ -48,14 +48,14 @@ Programs that test a kernel's corners by accident find what our own tests did no
 |---|---|
 | strace's `inet-cmsg`, and the `trace_*` tests that draw it at random: four in the last run | IPv4's header options |
 | `prctl-mce-kill`; `clone-flags` | `PR_MCE_KILL`; `CLONE_FS` without `CLONE_VM` |
-| `filter_seccomp-perf` | that a filter makes a traced program five times faster. It was three or four |
+| `filter_seccomp-perf` | that a filter makes a traced program five times faster. It was three |
 | 89 that skip | a dump of netlink's own sockets |
 | systemd's `capability`, `netlink`, `network`, `resolved-link`, `socket-netlink` | raw sockets, generic netlink, and more of rtnetlink |
 | `procfs-util`, `sd-device` | to write `pid_max`; `/sys/dev/char` |
 | `fiemap` and `mount-util`, which Linux skips or fails later | `FS_IOC_FIEMAP`; `MS_SHARED` |
 | CPython's `test_socket` | UDP-Lite. The end of its log, which is all that was kept, names no other case |
 
-CPython's `test_venv`, `test_ensurepip` and `test_sysconfig` lack packages. GLib's `utils-isolated` and libuv's `fs_copyfile` fail on Linux too.
+Two more of GLib's, the benchmarks `performance` and `reference`, had not ended after 60 s. CPython's `test_venv`, `test_ensurepip` and `test_sysconfig` lack packages. GLib's `utils-isolated` and libuv's `fs_copyfile` fail on Linux too.
 
 ## Wrong guesses
 - 717 of strace's tests failed at first, and it looked like one bug of ours. strace 6.13 has no name for `riscv_hwprobe`, which glibc 2.41 calls, and so prints it whatever the filter. Our copy was given the name.
