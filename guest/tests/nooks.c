@@ -42,6 +42,12 @@ CASE(every_open_file_has_its_file_system) {
     CHECK_EQ(system_of(open("/dev/pts", O_RDONLY)), DEVPTS_SUPER_MAGIC);
 }
 
+CASE(master_has_the_name_of_its_ptmx) {
+    int master = new_master();
+    on_cpu(1);
+    CHECK(strstr(ttyname(master) ?: "", "/ptmx"));
+}
+
 CASE(empty_path_is_not_a_null_one) {
     int fd = OK(creat("file", 0600));
     struct { struct file_handle header; char room[128]; } handle = {.header.handle_bytes = 128};
@@ -138,6 +144,24 @@ CASE(stream_tells_its_own_address_as_a_control_message) {
 CASE(loopback_is_a_virtual_device) {
     CHECK_STR(realpath("/sys/class/net/lo", NULL), "/sys/devices/virtual/net/lo");
     HOLDS("/sys/class/net/lo/uevent", "INTERFACE=lo\nIFINDEX=1\n");
+}
+
+static struct __ptrace_syscall_info next_call_stop(pid_t child) {
+    struct __ptrace_syscall_info info = {0};
+    while (!info.op) OK(ptrace(PTRACE_SYSCALL, child, 0, 0)), wait_status(child), OK(ptrace(PTRACE_GET_SYSCALL_INFO, child, sizeof info, &info));
+    return info;
+}
+
+CASE(tracer_sees_a_sleep_resumed_by_restart_syscall) {
+    enum { ERESTART_RESTARTBLOCK = 516 };
+    pid_t child = CHILD(2, OK(ptrace(PTRACE_TRACEME, 0, 0, 0)), raise(SIGSTOP), syscall(SYS_nanosleep, &(struct timespec){1000, 0}, NULL));
+    wait_status(child), OK(ptrace(PTRACE_SETOPTIONS, child, 0, PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL));
+    for (struct __ptrace_syscall_info at = {0}; at.op != PTRACE_SYSCALL_INFO_ENTRY || at.entry.nr != SYS_nanosleep;) at = next_call_stop(child);
+    OK(kill(child, SIGWINCH));
+    CHECK_EQ(next_call_stop(child).exit.rval, -ERESTART_RESTARTBLOCK);
+    CHECK_EQ(next_call_stop(child).entry.nr, SYS_restart_syscall);
+    OK(kill(child, SIGKILL));
+    DIES(child, SIGKILL);
 }
 
 MOUNT_CASE(tracer_sees_a_senders_user_as_the_tracee_does) {
