@@ -10,10 +10,10 @@ import (
 
 // A Claim is what an instance sends: the party for which it wants a core, or how many cores its replays take. The zero Claim wants nothing.
 type Claim struct {
-	Party         uint64
-	BulkySince    int64
-	Replays       int
-	Behind, Fresh bool
+	Party               uint64
+	BulkySince          int64
+	Replays             int
+	Behind, Cold, Fresh bool
 	// Home is the core to which its loop has been dealt (manners.go), or Any.
 	Home int
 }
@@ -31,6 +31,7 @@ func (m *Manners) Claim(hints machine.Hints) Claim {
 		c.BulkySince = hints.BulkySince
 	}
 	c.Behind = hints.Behind && m.lacksCores() && m.Switches.Use(tuning.Restraint)
+	c.Cold = m.isCold && m.Switches.Use(tuning.Restraint)
 	c.Fresh = hints.Fresh && m.Switches.Use(tuning.FreshFirst)
 	c.Home = m.home
 	return c
@@ -47,6 +48,9 @@ func (c Claim) Bytes() (b [ClaimSize]byte) {
 	if c.Behind {
 		b[17] = 1
 	}
+	if c.Cold {
+		b[17] |= 2
+	}
 	if c.Fresh {
 		b[18] = 1
 	}
@@ -56,7 +60,7 @@ func (c Claim) Bytes() (b [ClaimSize]byte) {
 
 // ClaimIn is the reverse of Bytes.
 func ClaimIn(b [ClaimSize]byte) Claim {
-	return Claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16]), b[17] != 0, b[18] != 0, int(b[19])}
+	return Claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16]), b[17]&1 != 0, b[17]&2 != 0, b[18] != 0, int(b[19])}
 }
 
 // A Word is what an instance is told: one of these, or OnCore plus the core on which it may go.

@@ -36,6 +36,9 @@ type Manners struct {
 
 	paced, crowded lasting
 	isNicer        bool
+	// It has been paced since pacedAt. See restraint.go for isCold.
+	pacedAt int64
+	isCold  bool
 	// The loop has been dealt to the core home, which is Any unless it is crowded.
 	home int
 	// claimedAt is when it last wanted a turn.
@@ -67,7 +70,10 @@ type Conduct struct {
 // Decide returns the conduct from now on.
 func (m *Manners) Decide(s Situation) Conduct {
 	m.lateness = s.Load.Lateness
-	m.paced.update(s.Paced, s.Now)
+	if m.paced.update(s.Paced, s.Now) {
+		m.pacedAt = s.Now
+	}
+	m.isCold = m.paced.holds && s.Now < m.pacedAt+coldTime && m.home != Any
 	m.isNicer = m.isNicer || s.Paced && s.HasKeepers && m.Switches.Use(tuning.NicerLoops)
 	if m.crowded.update(s.Paced && s.Load.Busy >= fullHost && m.Switches.Use(tuning.BoundLoops), s.Now) {
 		m.home = m.deal()

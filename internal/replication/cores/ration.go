@@ -10,7 +10,7 @@ const (
 	// mostRation is about what a kernel earns from one window to the next.
 	mostRation = mostSlack / RationPart
 	// mostOverdrawn is how much of what it has had beyond its part still counts later. So a short lack of cores makes no loop wait.
-	mostOverdrawn = 20 * millisecond
+	mostOverdrawn = 200 * millisecond
 )
 
 // A Ration is for how long a kernel may still compute before it is humble. Whatever it computes counts, so where

@@ -12,6 +12,9 @@ const (
 	leastTurns            = 0.25
 	// That part is a mean over about restraintMemory, so that one stall changes little.
 	restraintMemory = 2 * time.Second
+	// For its first coldTime paced work costs half as much again, since it grows heaps and makes connections. Threads that fell behind then
+	// would take seconds to catch up. So while most claimants on a full host are cold, the turns are at their fewest at once.
+	coldTime = 1500 * millisecond
 )
 
 // lacksCores reports whether that is the likely reason for a thread to be behind. It is not while timers go off on time. Between hosts the
@@ -28,11 +31,14 @@ type restraint struct {
 
 // turns returns how many there may be now.
 func (r *restraint) turns(a *Arbiter, now time.Time) int {
-	behind := 0
+	behind, cold := 0, 0
 	for _, list := range [...][]*Claimant{a.running, a.waiting} {
 		for _, c := range list {
 			if c.wants.Behind {
 				behind++
+			}
+			if c.wants.Cold {
+				cold++
 			}
 		}
 	}
@@ -40,6 +46,9 @@ func (r *restraint) turns(a *Arbiter, now time.Time) int {
 	part := min(float64(behind)/float64(max(len(a.running)+len(a.waiting), a.cores)), 2*manyBehind)
 	r.behind += (part - r.behind) * min(float64(now.Sub(r.at))/float64(restraintMemory), 1)
 	r.at = now
+	if 2*cold > len(a.running)+len(a.waiting) {
+		return max(1, int(leastTurns*float64(a.cores)))
+	}
 	shortage := between(r.behind, fewBehind, manyBehind)
 	return a.cores - int(shortage*(1-leastTurns)*float64(a.cores))
 }
