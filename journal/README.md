@@ -49,6 +49,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [shares.md](shares.md): no job ruins another: effort, fork bombs, and the gate before a detached job.
 - [the-cliff.md](the-cliff.md): the day's second state, restraint, checkpoints in pieces, and two designs that lost.
 - [halving-a-change.md](halving-a-change.md): where a change's 9 µs go, streaks of quick calls, and why it was not halved.
+- [a-builds-path.md](a-builds-path.md): scripts that were parted from their logs, what one compiler leaves to the next, and what stands in the way.
 - [cheaper-builds.md](cheaper-builds.md): a batch of builds is bound by waits for its gateway; the profile at full size, and what was tried.
 
 ## Many hosts, and their clocks
@@ -146,6 +147,9 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
+- [packs.md](packs.md): small files of a folder are stored together, and fetched in the order of a walk.
+- [reopening-a-log.md](reopening-a-log.md): what a script paid for each `>>log` in a folder.
+- [the-trip-of-a-name.md](the-trip-of-a-name.md): who wakes for a change of a name in a folder, and what is left.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
 - [live-folders.md](live-folders.md): what replaced that: a folder is cached at one gateway kernel, with names written through and bytes behind.
 - [host-races.md](host-races.md): what a job sees while the host changes its folder, and locks through a server's death.
