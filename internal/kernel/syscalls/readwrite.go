@@ -6,6 +6,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/sched"
 	"rookery/internal/kernel/vm"
 )
 
@@ -95,6 +96,7 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 				}
 				break
 			}
+			sched.NoteTransfer(c.Thread, x.cap, need == caps.MayRead, count)
 			x.done, x.at.Offset = x.done+count, x.at.Offset+int64(count)
 			if !more && x.long != nil && x.long.unfinished != nil {
 				x.long.end(c)

@@ -60,6 +60,13 @@ func (l *Load) shortage() float64 {
 	return max(between(l.Busy, easyBusy, fullyBusy), between(l.Lateness, 0, crowdedLateness))
 }
 
+// The most slack grows from mostSlack to longSlack while few of a kernel's windows are hurried. Once many are, its threads
+// cannot keep up, and more slack would only lengthen their waits.
+const (
+	longSlack               = 20 * millisecond
+	fewHurried, manyHurried = 0.3, 0.6
+)
+
 // A Slack is the time that a kernel lets pass between windows, though it has something to apply.
 type Slack struct {
 	Load     *Load
@@ -68,6 +75,8 @@ type Slack struct {
 	Paced bool
 	// hurriedUntil is how long it is hurried, unless a window with inputs comes first.
 	hurriedUntil int64
+	// hurriedPart is the part of its latest windows that were hurried, or had no slack.
+	hurriedPart float64
 }
 
 // Hurry says that urgent mail has come.
@@ -84,6 +93,12 @@ func (s *Slack) Proposed(now int64, hasInputs bool) {
 	} else if s.Paced && s.Switches.On(tuning.Slack) {
 		s.Switches.Count(tuning.Slack)
 	}
+	const memory = 32 // windows
+	if s.hurriedPart -= s.hurriedPart / memory; !s.Paced || now < s.hurriedUntil {
+		s.hurriedPart += 1.0 / memory
+	} else if s.usual() > mostSlack {
+		s.Switches.Count(tuning.LongSlack)
+	}
 	if hasInputs {
 		s.hurriedUntil = 0
 	}
@@ -91,7 +106,11 @@ func (s *Slack) Proposed(now int64, hasInputs bool) {
 
 // usual is the slack of a kernel that nobody waits for.
 func (s *Slack) usual() int64 {
-	return leastSlack + int64(s.Load.shortage()*float64(mostSlack-leastSlack))
+	most := float64(mostSlack)
+	if !s.Load.ManyHosts && s.Switches.On(tuning.LongSlack) {
+		most += (1 - between(s.hurriedPart, fewHurried, manyHurried)) * float64(longSlack-mostSlack)
+	}
+	return leastSlack + int64(s.Load.shortage()*(most-float64(leastSlack)))
 }
 
 // Length is the slack now.
