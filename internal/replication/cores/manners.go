@@ -73,11 +73,11 @@ func (m *Manners) Decide(s Situation) Conduct {
 	if m.paced.update(s.Paced, s.Now) {
 		m.pacedAt = s.Now
 	}
-	m.isCold = m.paced.holds && s.Now < m.pacedAt+coldTime && m.home != Any
 	m.isNicer = m.isNicer || s.Paced && s.HasKeepers && m.Switches.Use(tuning.NicerLoops)
 	if m.crowded.update(s.Paced && s.Load.Busy >= fullHost && m.Switches.Use(tuning.BoundLoops), s.Now) {
 		m.home = m.deal()
 	}
+	m.isCold = m.paced.holds && s.Now < m.pacedAt+coldTime && m.home != Any
 	if s.AllTaken != m.isPinned {
 		m.isPinned = s.AllTaken && m.Switches.Use(tuning.PinnedLoops)
 	}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"rookery/internal/machine"
 )
 
 func heard(Word) bool { return true }
@@ -102,6 +104,27 @@ func TestTurnsAreFewerWhileKernelsAreBehind(t *testing.T) {
 		}
 		if turns < step.least || turns > step.most {
 			t.Errorf("after %v with %d of 80 behind there are %d turns, and should be %d to %d", step.lasting, step.behind, turns, step.least, step.most)
+		}
+	}
+}
+
+func TestTurnsAreFewestWhilePacedWorkIsCold(t *testing.T) {
+	a := &Arbiter{cores: 32}
+	var kernels [40]Manners
+	for now := second; now < second+2*coldTime; now += coldTime / 4 {
+		a.waiting = nil
+		for i := range kernels {
+			m := &kernels[i]
+			m.Cores, m.Place = a.cores, func() (int, int) { return i, 256 }
+			m.Decide(Situation{Now: now, Paced: true, Load: Load{Busy: 1}})
+			a.waiting = append(a.waiting, &Claimant{wants: ClaimIn(m.Claim(machine.Hints{}).Bytes())})
+		}
+		want := 32
+		if now < second+coldTime {
+			want = 8
+		}
+		if turns := a.restraint.turns(a, time.Unix(0, now)); turns != want {
+			t.Errorf("after %v there are %d turns, and not %d", time.Duration(now-second), turns, want)
 		}
 	}
 }

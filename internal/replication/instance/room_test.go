@@ -54,7 +54,7 @@ func TestAnInstanceThatStaysDownClaimsNothing(t *testing.T) {
 	}
 }
 
-// Each step changes a claim behind the sum's back, and sees whether the next seat notices.
+// Each step notes a false sum, and sees whether the next claim finds the true one. A test that is held up may find it needlessly.
 func TestManyClaimsAreAddedUpOnlyWhenItMatters(t *testing.T) {
 	chip := hostnet.Chip{State: t.TempDir(), Kernels: 256}
 	disk, err := openDisk(chip.Dir(0))
@@ -88,7 +88,8 @@ func TestManyClaimsAreAddedUpOnlyWhenItMatters(t *testing.T) {
 			t.Fatal(err)
 		}
 		others := c.Claim(-1, step.claim)
-		if addedUp := others == (replica.Claim{Owed: fewClaims}); addedUp != step.addedUp && (addedUp && time.Since(before) < sumFresh || !addedUp) {
+		isHeldUp := !step.addedUp && time.Since(before) >= sumFresh
+		if addedUp := others == (replica.Claim{Owed: fewClaims}); addedUp != step.addedUp && !isHeldUp {
 			t.Errorf("%s: the others are %+v", name, others)
 		}
 		if info, err := os.Stat(sum); err != nil || info.Size() < step.claim.Total() {
