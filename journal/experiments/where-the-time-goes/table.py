@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""table.py DIR [BATCH...] prints where the time of each batch went, from what `build`'s binary has left in DIR. -v lists the critical path."""
+"""table.py DIR [BATCH...] prints where the time of each batch went, from what `build`'s binary has left in DIR. -v lists the critical path.
+Batch 0 of workday is its warm-up, with no day."""
 import bisect, collections, glob, re, sys
 
 Counter = collections.Counter
