@@ -64,7 +64,7 @@ Those took 11 ms on average, and 22 at the gateway, of which the median was 6. I
 
 | | why | by itself |
 |---|---|---|
-| 1. **The claims on the disk are added up by one seat for all,** while room is ample | With under about 30 GB free, most kernels have a claim. Each read all the others' ten times a second, on its loop. That grew as the chip aged, and with every checkpoint | 1.24 cores, now 0.04. Before, 15 steps in a row stayed collapsed whatever their settings, at 11 to 22 G/s. With its first form, 15 steps had 22 to 31 and recovered, but a collapse was now ended between steps |
+| 1. **The claims on the disk are added up by one seat for all,** while room is ample | With under about 30 GB free, most kernels have a claim. Each read all the others' ten times a second, on its loop. That grew as the chip aged, and with every checkpoint | 1.24 cores, now 0.04. Before, 14 steps in a row stayed collapsed whatever their settings, at 11 to 22 G/s. With its first form, 15 steps had 22 to 31 and recovered, but a collapse was now ended between steps |
 | 2. **No waves of checkpoints.** A paced kernel is not saved for being at rest, and its first checkpoint comes early by chance (`staggering`) | It is idle after each window, so all were saved every 15 s, twice as often as replays need. Keepers fell behind, and that set each collapse off | Single steps had had 40 to 63 checkpoints a second, and a p99 of 500 to 1,100 ms. Means of five now have 18 to 26. The mean rate is about the same |
 | 3. **While every core has a turn, a loop keeps to one core** (`pinned-loops`) | With no idle core to find, Linux lets loops pile up among their four | p99 225 ms for 511; a build's call 21 ms for 36; 25.8 G/s for 28.6, within the noise. Pinned all the time, the last compiles had half a core each: batches of 20.8 to 24.3 s, for 16.6 to 19.2 on another chip |
 | 4. **A computation gives way every 0.3 ms,** not 0.7, and keepers weigh six loops, not three | Five loops wake for each round trip | p99 220 ms for 225, a call 16 ms for 21, and 29.1 G/s for 25.8. Keepers at nine: 240 ms, 19 ms and 27.1 |
@@ -122,4 +122,5 @@ That urgent mail loses its urgency: a hop takes 2.3 to 3.3 ms, and a folder's ca
 - **The day's CPU.** A batch is within 1.3 times its limit, and that limit is 11 to 12 s because all else takes 18 cores. Six times qemu-user is 6.6 s, which takes a day at its floor.
 - **The last 2.5 s** are zlib's last compiles, links and tests, one after another. Only fewer round trips in `configure` bring them forward.
 - **The p99 of the worst kind is 150 to 200 ms on a warm chip, and not 130.** Patience is 100 of that, and a checkpoint's standstill, mostly the encoding of 160 processes, is 35.
+- **A disk that is nearly full** still has every seat add up all claims: when those pass a quarter of what is free, or the logs' reserve half.
 - **The first two seconds** are still at 350 to 480 ms, and fresh memory is most of their cost here.

@@ -27,6 +27,8 @@ type claims struct {
 	made     map[int]replica.Claim // by kernel
 	// roll is a file of which each living instance has locked the byte with its number, or -1.
 	roll int
+	// logSpace is replica.Config's.
+	logSpace int64
 	tenancy
 }
 
@@ -42,7 +44,7 @@ func claimsDir(chip hostnet.Chip) string { return filepath.Join(chip.State, "cla
 
 // newClaims withdraws those of the instance's last process.
 func newClaims(cfg Config, disk *disk) *claims {
-	c := &claims{disk, claimsDir(cfg.Chip), cfg.ID, map[int]replica.Claim{}, -1, tenancy{chip: cfg.Chip}}
+	c := &claims{disk, claimsDir(cfg.Chip), cfg.ID, map[int]replica.Claim{}, -1, 0, tenancy{chip: cfg.Chip}}
 	entries, _ := os.ReadDir(c.dir)
 	for _, e := range entries {
 		if mine, _ := filepath.Match(fmt.Sprintf("%d.k*", c.instance), e.Name()); mine {
@@ -100,7 +102,7 @@ func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
 }
 
 // To add up the claims of hundreds of seats takes milliseconds. So whoever has done so notes the sum, in the length of one more file. While that
-// is fresh and far below what is free, a small claim is only added to it. Two that do so at once may lose one of them, and the margin is for that.
+// is fresh and far below what is free, a small claim is only added to it. Two that do so at once may lose one of them, which that room allows for.
 const (
 	fewClaims = 64 // files
 	sumFresh  = 500 * time.Millisecond
@@ -120,7 +122,7 @@ func (c *claims) noteSum(all replica.Claim) {
 
 // addToSum returns a claim that is no smaller than all, if the sum shows that there is ample room for it.
 func (c *claims) addToSum(claim, before replica.Claim) (all replica.Claim, isAmple bool) {
-	const smallPart, slightPart, margin = 64, 8, 2
+	const smallPart, slightPart = 64, 8
 	summed, err := os.Lstat(filepath.Join(c.dir, summedName))
 	if err != nil || time.Since(summed.ModTime()).Abs() > sumFresh {
 		return all, false
@@ -131,7 +133,7 @@ func (c *claims) addToSum(claim, before replica.Claim) (all replica.Claim, isAmp
 	}
 	free, growth := c.Free(), max(0, claim.Total()-before.Total())
 	all = replica.Claim{Files: sum.Size() + growth, Wanted: claim.Wanted}
-	if claim.Total() > free/smallPart || !all.LeavesAmple(free/margin) {
+	if claim.Total() > free/smallPart || !all.LeavesAmple(free, c.logSpace) {
 		return all, false
 	}
 	if growth > free/slightPart/int64(c.chip.Kernels) {

@@ -70,6 +70,7 @@ func TestManyClaimsAreAddedUpOnlyWhenItMatters(t *testing.T) {
 	for name, step := range map[string]struct {
 		claim   replica.Claim
 		noted   replica.Claim
+		logs    int64
 		age     time.Duration
 		addedUp bool
 	}{
@@ -78,10 +79,12 @@ func TestManyClaimsAreAddedUpOnlyWhenItMatters(t *testing.T) {
 		"a refused claim":        {claim: replica.Claim{Wanted: 1}, addedUp: true},
 		"beside a refused claim": {noted: replica.Claim{Wanted: 1}, addedUp: true},
 		"little room":            {noted: replica.Claim{Files: free / 3}, addedUp: true},
+		"little beside the logs": {logs: free / 4 * 3, addedUp: true},
 		"an old sum":             {age: 2 * sumFresh, addedUp: true},
 		"a clock that went back": {age: -time.Hour, addedUp: true},
 	} {
 		c.Claim(-1, replica.Claim{})
+		c.logSpace = step.logs
 		c.noteSum(step.noted)
 		before := time.Now().Add(-step.age)
 		if err := os.Chtimes(filepath.Join(c.dir, summedName), before, before); err != nil {

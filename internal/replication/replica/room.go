@@ -58,8 +58,10 @@ func (c Claim) lasting() Claim { return Claim{Files: c.Files, Spare: c.Spare, Lo
 // Total is all the room that it stands for.
 func (c Claim) Total() int64 { return c.Files + c.Writing + c.Owed + c.Spare + c.Logs + c.Wanted }
 
-// LeavesAmple reports that a host's claims are far from what it has free, and that nobody has been refused.
-func (c Claim) LeavesAmple(free int64) bool { return c.Wanted == 0 && c.Total() < free/2 }
+// LeavesAmple reports that nobody has been refused, and that a host's claims are so small that nothing would be, whatever their parts.
+func (c Claim) LeavesAmple(free, logSpace int64) bool {
+	return c.Wanted == 0 && c.Total() < free/4 && logSpace < free/2
+}
 
 const (
 	// One part in unclaimedPart of the free space is for the kernels whose needs are too slight to claim for.
@@ -118,7 +120,7 @@ func (r *room) stale(need Claim) bool {
 	change := max(need.Total()-r.need.Total(), r.need.Total()-need.Total())
 	if r.short() {
 		fresh = millisecond // a file that has just been removed, on any kernel, must make room
-	} else if r.slight(change) && !r.n.cfg.tight(r.free) && r.others.Join(need).LeavesAmple(r.free) {
+	} else if r.slight(change) && r.others.Join(need).LeavesAmple(r.free, r.n.cfg.LogSpace) {
 		fresh = ampleFresh
 	}
 	return r.n.now >= r.readAt+fresh || change > r.free/slightPart || r.claimed && need.Writing < r.need.Writing
