@@ -54,7 +54,7 @@ func TestAnInstanceThatStaysDownClaimsNothing(t *testing.T) {
 	}
 }
 
-// Each step changes a claim behind the sum's back, and sees whether the next seat notices.
+// Each step notes a false sum, and sees whether the next claim finds the true one. A test that is held up may find it needlessly.
 func TestManyClaimsAreAddedUpOnlyWhenItMatters(t *testing.T) {
 	chip := hostnet.Chip{State: t.TempDir(), Kernels: 256}
 	disk, err := openDisk(chip.Dir(0))
@@ -70,6 +70,7 @@ func TestManyClaimsAreAddedUpOnlyWhenItMatters(t *testing.T) {
 	for name, step := range map[string]struct {
 		claim   replica.Claim
 		noted   replica.Claim
+		logs    int64
 		age     time.Duration
 		addedUp bool
 	}{
@@ -78,17 +79,20 @@ func TestManyClaimsAreAddedUpOnlyWhenItMatters(t *testing.T) {
 		"a refused claim":        {claim: replica.Claim{Wanted: 1}, addedUp: true},
 		"beside a refused claim": {noted: replica.Claim{Wanted: 1}, addedUp: true},
 		"little room":            {noted: replica.Claim{Files: free / 3}, addedUp: true},
+		"little beside the logs": {logs: free / 4 * 3, addedUp: true},
 		"an old sum":             {age: 2 * sumFresh, addedUp: true},
 		"a clock that went back": {age: -time.Hour, addedUp: true},
 	} {
 		c.Claim(-1, replica.Claim{})
+		c.logSpace = step.logs
 		c.noteSum(step.noted)
 		before := time.Now().Add(-step.age)
 		if err := os.Chtimes(filepath.Join(c.dir, summedName), before, before); err != nil {
 			t.Fatal(err)
 		}
 		others := c.Claim(-1, step.claim)
-		if addedUp := others == (replica.Claim{Owed: fewClaims}); addedUp != step.addedUp && (addedUp && time.Since(before) < sumFresh || !addedUp) {
+		isHeldUp := !step.addedUp && time.Since(before) >= sumFresh
+		if addedUp := others == (replica.Claim{Owed: fewClaims}); addedUp != step.addedUp && !isHeldUp {
 			t.Errorf("%s: the others are %+v", name, others)
 		}
 		if info, err := os.Stat(sum); err != nil || info.Size() < step.claim.Total() {
