@@ -22,7 +22,7 @@ Programs that test a kernel's corners by accident find what our own tests did no
 | strace | 1,407 | 44 | 1,053 | 346 | 8 | 0 of the 5 that ran there |
 | systemd | 322 | 18 | 278 | 31 | 13 | 6 |
 | libuv | 444 | 8 | 433 | 10 | 1 | 1 |
-| GLib | 324 | 1 | 320 | 1 | 1 | 1 |
+| GLib | 324 | 1 | 322 | 1 | 1 | 1 |
 | CPython | 480 | 4 | 467 | 9 | 4 | 2 of the 2 that ran there |
 
 "Before" already had PID namespaces. strace and systemd ran whole again after the fixes. For the others only what had failed or run out of time did.
@@ -55,7 +55,7 @@ Programs that test a kernel's corners by accident find what our own tests did no
 | `fiemap` and `mount-util`, which Linux skips or fails later | `FS_IOC_FIEMAP`; `MS_SHARED` |
 | CPython's `test_socket` | UDP-Lite. The end of its log, which is all that was kept, names no other case |
 
-Two more of GLib's, the benchmarks `performance` and `reference`, had not ended after 60 s. CPython's `test_venv`, `test_ensurepip` and `test_sysconfig` lack packages. GLib's `utils-isolated` and libuv's `fs_copyfile` fail on Linux too.
+Two more of GLib's, the benchmarks `performance` and `reference`, need more than 60 s, and then pass. CPython's `test_venv`, `test_ensurepip` and `test_sysconfig` lack packages. GLib's `utils-isolated` and libuv's `fs_copyfile` fail on Linux too.
 
 ## Wrong guesses
 - 717 of strace's tests failed at first, and it looked like one bug of ours. strace 6.13 has no name for `riscv_hwprobe`, which glibc 2.41 calls, and so prints it whatever the filter. Our copy was given the name.

@@ -48,5 +48,5 @@ A name in the top directory of a tmpfs costs a round trip: 200 µs to make and r
 
 ## Not built
 A PID namespace could keep the chip's numbers and show only its first process as 1. But over 200 lines of the system calls handle an id, futexes keep them in guests' memory, and one that was missed would be a wrong answer.
-Propagation would need one change to take its turn at several homes. Both are refused.
+Propagation would need one change to take its turn at several homes. Both were refused, until [PID namespaces were built](pid-namespaces.md).
 `fsopen` and its family give `ENOSYS`, at which util-linux falls back to `mount`. A part of them would have ended that fallback.

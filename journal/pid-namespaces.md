@@ -18,6 +18,14 @@ And a job with a seed printed and hashed the chip's pids, which depend on what e
 Only the last was built. A thread carries its own two numbers, so `getpid`, `gettid`, `raise` and robust futexes ask nobody.
 A fork, a wait and a handled `SIGCHLD` each cost one more round trip. A job in no namespace pays a test of a nil pointer in each call, and sends nothing.
 
+| 3,000 times `fork`, `_exit` and `wait`, on three cores of a busy host | µs each, in three runs | messages |
+|---|---|--:|
+| before | 35, 20, 22 | 12 |
+| now, in no namespace | 32, 20, 25 | 12 |
+| in one whose home is another kernel | 584, 510, 490 | 21,017 |
+
+So the two round trips are nearly all of a bare fork's time there. The parent's record of a child could keep its number, which would spare `wait` one. A block of numbers lent to a kernel would spare the other, but they would no longer come in order.
+
 ## What made it small
 - **Kernels know only the chip's pids.** Arguments in registers are translated before the handler runs, from one list (`syscalls/pids.go`). About 20 places translate what is in memory or is returned.
 - **The translator remembers its answers for the call,** so a handler needs no new state, and every step may ask again.
@@ -30,6 +38,8 @@ A fork, a wait and a handled `SIGCHLD` each cost one more round trip. A job in n
 - **That killing the listed pids is enough when init ends.** A fork that has its number, and not yet its process, is missed, and init waits for ever.
   The kill now goes by way of the kernel that makes the pid, and leaves a mark there. `spec/reaper` finds the variant without it.
 - **That `pid_for_children` leads nowhere until there is an init.** That is so in Linux 6.12 by memory, but not on the host's Linux, which is the judge.
+
+On a chip of 8 kernels, `guest/tests/pids.c` passed 25 times in a row while 11 instances were killed.
 
 ## sbuild
 sbuild 0.89.3, as a user with `/etc/subuid`, built Debian 13's `hello` from a tarball of the `debian` image, and fetched debhelper and texinfo by apt:
