@@ -4,6 +4,7 @@
 
 #include <dirent.h>
 #include <linux/nsfs.h>
+#include <mqueue.h>
 #include <sys/ioctl.h>
 #include <sys/msg.h>
 #include <sys/prctl.h>
@@ -165,6 +166,23 @@ MOUNT_CASE(init_adopts_orphans) {
     pass(done);
     EXITS(init, 0);
     CHECK_ERR(wait(NULL), ECHILD);
+}
+
+MOUNT_CASE(signal_of_a_parents_death_names_the_parent) {
+    EXITS(INIT(2, {
+        struct baton ready = new_baton();
+        block(SIGUSR1);
+        EXITS(CHILD(3, {
+            OK(setuid(1000));
+            CHILD(4, {
+                OK(prctl(PR_SET_PDEATHSIG, SIGUSR1)), pass(ready);
+                siginfo_t info = next_signal(SIGUSR1);
+                CHECK(info.si_code == SI_USER && info.si_pid == 2 && info.si_uid == 1000);
+            });
+            take(ready);
+        }), 0);
+        EXITS(3, 0);
+    }), 0);
 }
 
 static void breed(int cpu) {
@@ -396,6 +414,35 @@ MOUNT_CASE(system_v_names_processes_to_each_side) {
     take(ready);
     OK(msgctl(queue, IPC_STAT, &q));
     CHECK(q.msg_lspid == init && semctl(set, 0, GETPID) == init);
+    OK(kill(init, SIGKILL));
+    DIES(init, SIGKILL);
+}
+
+static long notified_by(mqd_t queue) {
+    char line[128] = "";
+    OK(pread(queue, line, sizeof line - 1, 0));
+    return field(line, "NOTIFY_PID:");
+}
+
+MOUNT_CASE(queue_names_whom_it_notifies_to_each_side) {
+    OK(unshare(CLONE_NEWIPC));
+    mqd_t queue = OK(mq_open("/queue", O_RDWR | O_CREAT, 0600, NULL));
+    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGUSR1};
+    struct baton ready = new_baton();
+    OK(mq_notify(queue, &event));
+    EXITS(INIT(2, CHECK_EQ(notified_by(queue), 0)), 0);
+    OK(mq_notify(queue, NULL));
+    pid_t init = INIT(2, {
+        block(SIGUSR1);
+        OK(mq_notify(queue, &event));
+        EXITS(CHILD(3, CHECK_EQ(notified_by(queue), 1), OK(mq_send(queue, "x", 1, 0))), 0);
+        CHECK_EQ(next_signal(SIGUSR1).si_pid, 2);
+        OK(mq_notify(queue, &event));
+        CHECK_EQ(notified_by(queue), 1);
+        pass(ready), idle();
+    });
+    take(ready);
+    CHECK_EQ(notified_by(queue), init);
     OK(kill(init, SIGKILL));
     DIES(init, SIGKILL);
 }

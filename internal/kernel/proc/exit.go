@@ -284,7 +284,7 @@ func (r *threadEnded) handOverChildren(t *node.Task, p *Process) error {
 	return r.orphans.step(t, p, false, func() (all []orphan) {
 		for _, pid := range slices.Sorted(maps.Keys(p.children)) {
 			_, listed := slices.BinarySearch(r.heirs, pid)
-			all = append(all, orphan{PID: pid, Parent: Init, Group: p.attributes.Group, Listed: listed})
+			all = append(all, orphan{PID: pid, Parent: Init, Group: p.attributes.Group, Listed: listed, By: p.PID, ByUser: p.attributes.Credentials.Real().UID})
 		}
 		return all
 	})
@@ -296,6 +296,10 @@ type orphan struct {
 	Listed             bool // the old parent has just listed it, and could not know whether it had left already
 	Sibling            bool // the old parent has not ended: see becomeSibling
 	Clone              bool // it is a sibling whose signal on exit is not SIGCHLD
+
+	// By is the parent that has ended. It and its user send the signal of a DeathWish.
+	By     PID
+	ByUser uint32
 }
 
 func (r orphan) Serve(t *node.Task) (any, error) {
@@ -318,7 +322,8 @@ func (r orphan) Serve(t *node.Task) (any, error) {
 	}
 	if err == nil && !r.Sibling {
 		p.exitSignal = abi.SIGCHLD
-		if p.signal(abi.SigInfo{Signal: p.deathWish}); p.deathWish != 0 && (p.groupStateUnderWay() || p.mayDieOf(p.deathWish)) {
+		p.signal(abi.SigInfo{Signal: p.deathWish, Code: abi.SI_USER, HasPID: true, PID: r.By, UID: int32(r.ByUser)})
+		if p.deathWish != 0 && (p.groupStateUnderWay() || p.mayDieOf(p.deathWish)) {
 			k.send(p.PID, p.Home, &effect{Signal: p.deathWish, process: p})
 			k.node.NoteAftermath()
 		}

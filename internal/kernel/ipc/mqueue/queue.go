@@ -10,12 +10,13 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/namespace"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 )
 
 func init() {
-	codec.Register((*end)(nil), (*Send)(nil), (*Receive)(nil), Message{}, GetSet{}, Attributes{})
+	codec.Register((*end)(nil), (*Send)(nil), (*Receive)(nil), Message{}, GetSet{}, Attributes{}, (*namespace.Translator)(nil))
 }
 
 // Linux's limits, for root.
@@ -95,7 +96,14 @@ func (e *end) Inode() *abi.Stat { return &e.queue.stat }
 func (e *end) Size(*node.Task, *caps.Call) (int64, error) { return e.queue.stat.Size, nil }
 
 // Read gives the line that describes the queue.
-func (e *end) Read(_ *node.Task, c *caps.Call, size int) ([]byte, error) {
+func (e *end) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if c.State == nil {
+		c.State = new(namespace.Translator)
+	}
+	translator := c.State.(*namespace.Translator)
+	if err := translator.Wait(); err != nil { // the request may have ended since it asked
+		return nil, err
+	}
 	var bytes int
 	var r Request
 	for _, m := range e.queue.messages {
@@ -103,6 +111,9 @@ func (e *end) Read(_ *node.Task, c *caps.Call, size int) ([]byte, error) {
 	}
 	if e.queue.request != nil {
 		r = *e.queue.request
+	}
+	if err := translator.Show(t, c.Caller.Credentials.PIDs().Name(), &r.PID); err != nil {
+		return nil, err
 	}
 	line := fmt.Appendf(nil, "QSIZE:%-10d NOTIFY:%-5d SIGNO:%-5d NOTIFY_PID:%-6d\n", bytes, r.How, r.Signal, r.PID)
 	line = line[min(c.Offset, int64(len(line))):]
