@@ -77,3 +77,25 @@ Three tests lost their names, and each has a successor. Each of the eleven delet
 | `TestTurnsAreFewerWhileKernelsAreBehind` has other figures | They state a new policy, with narrower ranges |
 | A line of a script takes two messages from the gateway, not three | Stricter, and still exact |
 | The emulator's tests want a program of the host's to run there, where they wanted a refusal | As strict: each tells the host's answer from that of the image's namesake |
+
+## After 146cbe8f
+A third model that wrote none of the changes read each hunk that takes a line from a test, a model, a guest's test or the audit. It judged by reading. No test was deleted, no seed changed and no workload made smaller.
+
+| change | verdict |
+|---|---|
+| The audit's `hosts-freeing` attaches to a job that waits for its folder, if its host has lost the state folder since | Weaker, and right by the contract as it now reads. The manual got that sentence in the same commit, so this narrows a promise, and the changelog says so. At first an old copy that still listed the folder counted too, which was mended. The sums are still wanted |
+| `spec/advances` lets a write that may block have room for 4, not 3 | Weaker, as the product is: a wide pipe takes more. A write that must not block is held to 3 by a check of its own, which a wrong variant fails |
+| `spec/blocks` and `spec/loans` | As strict. Steps were added within the same bounds |
+| `other_kinds_are_refused` wants `EINVAL` only for time namespaces | Right: the other two exist now, and have tests of their own |
+| `TestPageInChromium` takes tooltips out before it looks for a raw tag | Accepted. A tag that broke out of an attribute would still show, and the page's script no longer counts as a match |
+| `TestTurnsAreFewerWhileKernelsAreBehind` wants 8 turns for 16; `TestAComputationHasItsRationAndNoMore` has 14 slices of 0.3 ms for 6 of 0.7; an errand may last 200 ms for 50 | They state new policies, as exactly as the old ones |
+| `TestTheEmulatorInAChroot` has `sh` as a link | Stricter |
+| The fake server of `kernel/fs` gives every other file in a pack | Stricter |
+| The tests of delegated descriptors, engines, balance, warmth, releases, the page and the folder's link | Only helpers, names and signatures |
+
+**Two proofs that no right answer can be had.** Each is sound for a narrower case than its reproducer, and each reproducer has a right answer that was not built. Their entries now say so.
+
+| bug | the proof holds | the reproducer |
+|---|---|---|
+| [bd2](bugs/bd2-fault-moves-times-under-make.md) | for a product that a job with no folder on that machine made between two comparisons of the clocks | makes its product in a job that has the folder. So the step is known to be later, and both histories have the same answer |
+| [bk6](bugs/bk6-widening-undoes-the-hosts-chmod.md) | after the server is lost | loses no server. A descriptor from the file's opening would need no `chmod`. The check wrongly said that the server has one already: it has so only of a program |

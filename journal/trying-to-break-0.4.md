@@ -92,3 +92,40 @@ One alarm was true. Under `rvwmo`, `pthread_rwlock_unlock` of Debian 12's cross 
 | `rookery model` | 29 odd chip files, 11 bad records or paths, and a build on 22 chips. Half the clock doubles the time, and half the cores nearly so |
 
 Not tried: rsync itself, `--connect`, folders on FUSE or NFS, a drain of many hosts, `binfmt`, and any chip of over eight kernels.
+
+## After 146cbe8f
+A third tester, a model that wrote none of that work, read the changes of folders, descriptors, pipes, signals and placement as they were committed, and tried them on four cores of a host whose load was 60 to 430.
+Of the PID namespaces it read only a part. Linux and a build of 146cbe8f were the judges. **It found no loss, wrong answer or hang that the new work had brought.**
+It did find that two proofs claimed too much: see [the changed tests](changed-tests-of-0.4.md#after-146cbe8f).
+
+| difference from Linux | in 146cbe8f | outcome |
+|---|---|---|
+| A writer of 9 MB whose reader on another kernel stops after 8.5 MB ends with 0, and on Linux with SIGPIPE | not tried; its pipes held 64 KiB | It follows from wide pipes, and the manual has those |
+| A program with 17 MB of text shows about 15 MB more of RSS, and `mincore` has 15 pages after one was touched | 1 page | It follows from `large-programs`. `--memory 16m` took the spare pages back, and killed nothing |
+| A script appends to its log every 30 ms. The server is killed, and the host at once renames the log: status 125, and the last lines are in the rescued copy | also, 16 times of 16 | The manual has it for a file that is open, and one that was closed a moment ago counts as such |
+| After the host's `chattr +i`, an open for appending of a file that was open a moment ago succeeds, and the command ends with 125 | also | Open. Nothing is lost |
+| Under `riscv64`, a program that catches a SIGHUP which it inherited as ignored never gets it | also | Open |
+| Two jobs with one seed, whose arguments have the same last parts, have the same pid. So their `/tmp/x.$$` is one file | pids differed | By reading. It is the price of a run that repeats |
+| `pause` in the routine of a custom instruction gives SIGILL | no routines | Open |
+
+| subject | what held |
+|---|---|
+| random calls in a folder and in `/tmp`, beside the same program on Linux | 38 sorts of step, by threads and children on four kernels, with the host's edits in between: 35,000 steps in 50 stories, through 200 kills and pauses of kernels and servers. Also without root, and on three hosts. One story ended with 125, as documented, for an open file that the host moved while there was no server |
+| the project's own stories | 16 seeds of `RandomCalls` and 5 of `RandomStories`, from 77000 |
+| packs | `image prune` beside a chip that is up or down, packs that were removed or damaged, a lost server, `cp`, and an export |
+| kept files | 13 things that the host or the job does just after six appends, on each of four kernels, all as in 146cbe8f. Three appenders and the host, while a job and the host rotate the log: 10,000 lines, each once. The host saw a line after a median of 35 ms, where it took 240 from another kernel than the gateway |
+| silence for paths | Seven ways to print, from three sorts of thread, and then four changes of names. In 200 stops of the client no name was ahead of its line |
+| wide pipes | 190 streams of up to 10 MB, with moves, timers, polls, `splice`, `tee`, `vmsplice`, changes of size and second ends, a third of them through faults |
+| escorts and enclosures | About 200 rounds of four threads that create files afar, at the limit of descriptors, or amid signals, forks, `exec` and exit; or of two that trade regions and probe the unmapped ones |
+| what a compiler leaves to the next | 130 runs of one large program that patches its text, and puts other code and libraries at the same addresses. No stale byte or jump |
+| signals of the clients | 126 cases of `riscv64` beside Linux, 68 of `exec` and `run` beside 146cbe8f, and a terminal's keys |
+| PID namespaces | 22 scripts of `unshare`, `nsenter`, job control and fork storms beside Linux, and seven under a seed |
+| sockets | every option up to 79 on six levels with ten lengths, and short netlink requests. No kernel halted |
+| rolling | there, back and there again, on one host and on three at once, under a shell, a detached job with a lock, `exec` and `riscv64` |
+| custom instructions | from the manual: `x0`, floating point, `lr` and `sc`, counters, state, a signal's handler, threads, a report and `model` |
+| claims | 24 kernels filled a disk of 1.4 GB twice. Each got `ENOSPC`, the files were right, and 373 MB stayed free. That was before the sum's margin changed |
+| `rookery check`, with all faults | `--load day`, seed 256894444; `--load build`, seed 1566152710; `--hosts 4`, seed 3807418555. 294,517 calls, and every promise was kept |
+
+Two alarms were the tester's own: arguments that x86-64 and riscv64 evaluate in other orders, and a probe of an unmapped address that a longer mapping had since covered.
+
+Not tried: `image pull`, the live page, sbuild, a fault amid a roll, `--connect`, FUSE, and any chip of over 24 kernels. So the new sharing of cores was hardly reached, since that needs a full host.
