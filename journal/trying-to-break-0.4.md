@@ -113,13 +113,13 @@ It did find that two proofs claimed too much: see [the changed tests](changed-te
 | random calls in a folder and in `/tmp`, beside the same program on Linux | 38 sorts of step, by threads and children on four kernels, with the host's edits in between: 35,000 steps in 50 stories, through 200 kills and pauses of kernels and servers. Also without root, and on three hosts. One story ended with 125, as documented, for an open file that the host moved while there was no server |
 | the project's own stories | 16 seeds of `RandomCalls` and 5 of `RandomStories`, from 77000 |
 | packs | `image prune` beside a chip that is up or down, packs that were removed or damaged, a lost server, `cp`, and an export |
-| kept files | 13 things that the host or the job does just after six appends, on each of four kernels, all as in 146cbe8f. Three appenders and the host, while a job and the host rotate the log: 10,000 lines, each once. The host saw a line after a median of 35 ms, where it took 240 from another kernel than the gateway |
+| kept files | 13 things that the host or the job does just after six appends, on each of four kernels, all as in 146cbe8f. Three appenders and the host, while a job and the host rotate the log: 10,000 lines, each once. In one run each, the host saw a line after a median of 35 ms, where it took 240 from another kernel than the gateway |
 | silence for paths | Seven ways to print, from three sorts of thread, and then four changes of names. In 200 stops of the client no name was ahead of its line |
 | wide pipes | 190 streams of up to 10 MB, with moves, timers, polls, `splice`, `tee`, `vmsplice`, changes of size and second ends, a third of them through faults |
 | escorts and enclosures | About 200 rounds of four threads that create files afar, at the limit of descriptors, or amid signals, forks, `exec` and exit; or of two that trade regions and probe the unmapped ones |
 | what a compiler leaves to the next | 130 runs of one large program that patches its text, and puts other code and libraries at the same addresses. No stale byte or jump |
 | signals of the clients | 126 cases of `riscv64` beside Linux, 68 of `exec` and `run` beside 146cbe8f, and a terminal's keys |
-| PID namespaces | 22 scripts of `unshare`, `nsenter`, job control and fork storms beside Linux, and seven under a seed |
+| PID namespaces | 21 scripts of `unshare`, `nsenter`, job control and fork storms beside Linux, and seven under a seed |
 | sockets | every option up to 79 on six levels with ten lengths, and short netlink requests. No kernel halted |
 | rolling | there, back and there again, on one host and on three at once, under a shell, a detached job with a lock, `exec` and `riscv64` |
 | custom instructions | from the manual: `x0`, floating point, `lr` and `sc`, counters, state, a signal's handler, threads, a report and `model` |
