@@ -107,6 +107,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [spreading-threads.md](spreading-threads.md): threads that leave on trial, runs of pages, and heaps that grow from afar.
 - [teams.md](teams.md): threads leave before they have run, for as many kernels as the host has cores, and go home one by one.
 - [pipelines.md](pipelines.md): long pipes are widened and go in batches, stages are placed by their ticks for each byte, and what a logged byte costs.
+- [saving-a-linkers-heap.md](saving-a-linkers-heap.md): checkpoints cost a link a tenth at full size, and why that was left.
 - [short-threaded-tools.md](short-threaded-tools.md): linkers and git cannot spread, so what one kernel spends on them: huge pages made ahead, checkpoints in a pipeline, workers that doze.
 - [surveys.md](surveys.md): the critical paths of cargo and `go build`, and finding out that threads would fight before any leaves.
 - [false-sharing.md](false-sharing.md): eliding locks, against leases in logical time, for the few pages that all threads read.

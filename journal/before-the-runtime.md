@@ -14,6 +14,6 @@ Go's runtime changes the first three before any Go code runs, and package signal
 
 The entry point makes 68 system calls, in every process of the binary, and then jumps to the runtime. The linker's rule is in its source and in no manual. A Go that drops it either refuses to link, or leaves the first row in force, which `TestWhatIsInherited` shows.
 
-For signals, a handler in assembly stands before the runtime's. It writes the number to a pipe if `si_code` and `si_pid` say that another process has sent it. It always goes on to the runtime's handler, so a lease's SIGIO is not lost when it merges with a user's.
+For signals, a handler in assembly stands before the runtime's. Most of a job's it takes for itself, which is [quicker](tiny-tests.md). For those that the command raises too, it writes the number to a pipe if `si_code` and `si_pid` say that another process has sent it. It always goes on to the runtime's handler, so a lease's SIGIO is not lost when it merges with a user's.
 
 **What remains.** Between the runtime's start and the command's first step, some milliseconds, the runtime's own rules hold: SIGTERM ends the process even if it was blocked, and SIGALRM is dropped. The arm64 code has run only under qemu-user.

@@ -30,6 +30,26 @@ A read waits for its batch for at most 3 ms, and not at all once the writer's ke
 **What a guest can see** is that a blocking write returns although its reader is more than 64 KiB behind, by at most a quarter of all that the pipe has carried. So a writer may end with 0 where Linux would have sent it SIGPIPE.
 Non-blocking writes, polls and `FIONREAD` go by the size, and so does everything once a guest has asked for that. No exact design can pass 64 KiB for each round trip.
 
+## At full size
+256 kernels on 32 quiet virtual EPYC cores; three runs of each in turn, by [bench.sh](experiments/pipelines/bench.sh). Every output equalled qemu-user's. Seconds are the median, and the worst.
+
+| shape | qemu-user 7.2 | before | after | times qemu-user's speed: before; after | thousands of messages: before; after |
+|---|--:|--:|--:|--:|--:|
+| `32 4096 20 8` | 0.15 | 1.55, 2.37 | 1.25, 1.48 | 0.10; 0.12 | 32; 12 |
+| `32 4096 200 8` | 0.67 | 2.41, 2.96 | 1.76, 2.01 | 0.28; 0.38 | 42; 15 |
+| `32 65536 200 8` | 0.75 | 2.18, 2.34 | 1.77, 2.01 | 0.34; 0.42 | 9; 7 |
+| `32 4096 100 16`, compressible | 0.68 | 2.29, 2.62 | 1.57, 1.66 | 0.30; 0.43 | 72; 19 |
+| `12 4096 1 32` | 0.14 | 2.87, 3.62 | 1.58, 1.64 | 0.05; 0.09 | 41; 5 |
+| `12 4096 20 32` | 0.34 | 3.24, 3.68 | 2.22, 2.30 | 0.10; 0.15 | 40; 7 |
+| `12 65536 20 32` | 0.30 | 2.34, 2.60 | 2.07, 2.20 | 0.13; 0.15 | 10; 5 |
+| `12 4096 200 16` | 1.19 | 2.92, 2.97 | 1.72, 1.82 | 0.41; 0.69 | 26; 5 |
+| `4 4096 100 32` | 1.00 | 2.77, 2.88 | 1.48, 1.53 | 0.36; 0.68 | 13; 2 |
+
+**So 0.7 is about reached by a few heavy stages, and missed by a wide pipeline.** Three of those shapes now level off at 160 to 200 MB/s of crossings for the whole chip, with most cores idle. Written three times,
+that may be all that the disk takes; we did not look. The two switches were not timed apart there. Twelve of Debian's tools on 3 million numbers took 2.4 to 2.9 s on the four cores, for 3.9 to 5.1.
+
+Threads were only measured, 32 of [habits/threads.c](experiments/habits/threads.c): the stencil made 0.37 to 0.51 of qemu-user's speed, the matrix product 0.48 to 1.17, and the table 0.12 to 0.14.
+
 ## What lost
 | tried | result |
 |---|---|
@@ -41,7 +61,8 @@ Non-blocking writes, polls and `FIONREAD` go by the size, and so does everything
 | Leaving the bytes out of the receiver's log, since the sender could make them again | Not built. The receiver's replay would depend on the sender's checkpoints |
 
 ## What is left
-- The cost of a logged byte. Threads that share little meet the same one, since each page that they fetch is logged.
+- The cost of a logged byte. Threads that share little pay it too, for each page that they fetch.
+- At full size `12 4096 1 32` still makes 37 moves, and is slower than on one kernel. We do not know what parts it.
 - On a host with fewer cores than stages, middling stages are parted although the host would do better with them together. `12 4096 20 16` is level with what it was.
 - A group of slight stages does not join the next group, a stage with threads is not reviewed, and sockets are not widened.
 - A pipe on one kernel costs 6 µs for each 4 KiB written and read, a third of it for garbage. It has no quick path.

@@ -23,6 +23,17 @@ The job started on any big core, so its start and its end made seven round trips
 
 `signal.Ignore` is how package os is kept from dying of SIGPIPE, and it drops one that is pending. `TestTheEmulatorDoesAsQemu` caught that.
 
+| 256 kernels on 32 quiet cores; tests a second in three runs | qemu-user 7.2 | before | after | share: before; after |
+|---|--:|--:|--:|--:|
+| static, one at a time | 101 to 115 | 24 to 27 | 39 to 40 | 0.24; 0.37 |
+| static, four | 370 to 396 | 85 to 88 | 122 to 129 | 0.22; 0.33 |
+| dynamic, one at a time | 55 to 62 | 19 to 20 | 36 to 38 | 0.33; 0.66 |
+| dynamic, four | 193 to 226 | 70 to 74 | 110 to 118 | 0.33; 0.54 |
+| static, 32. The script itself starts only about 420 a second | | 279 to 298 | 303 to 314 | |
+
+There the client takes 18.5 ms for 22.5, and the chip 24 for 45. With 256 kernels the client also spends 1.2 ms on checking who owns each socket.
+A new program makes five files, two copies and three for its check. On ext4 each took up to 1.7 ms after many had been removed.
+
 ## The floor, and why there is no resident client
 A package that imports only `syscall` is initialised before nearly all others, so a stub could live in the same binary. [We timed that](experiments/tiny-tests/before-the-initialisers.patch), in 100 shuffled turns:
 
