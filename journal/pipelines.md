@@ -47,6 +47,7 @@ Non-blocking writes, polls and `FIONREAD` go by the size, and so does everything
 
 **So 0.7 is about reached by a few heavy stages, and missed by a wide pipeline.** Three of those shapes now level off at 160 to 200 MB/s of crossings for the whole chip, with most cores idle. Written three times,
 that may be all that the disk takes; we did not look. The two switches were not timed apart there. Twelve of Debian's tools on 3 million numbers took 2.4 to 2.9 s on the four cores, for 3.9 to 5.1.
+Their output was the same with instances killed. That gain is the batches': `stages` counted no use in those runs, and neither switch did in a small `workday`.
 
 Threads were only measured, 32 of [habits/threads.c](experiments/habits/threads.c): the stencil made 0.37 to 0.51 of qemu-user's speed, the matrix product 0.48 to 1.17, and the table 0.12 to 0.14.
 
@@ -65,4 +66,4 @@ Threads were only measured, 32 of [habits/threads.c](experiments/habits/threads.
 - At full size `12 4096 1 32` still makes 37 moves, and is slower than on one kernel. We do not know what parts it.
 - On a host with fewer cores than stages, middling stages are parted although the host would do better with them together. `12 4096 20 16` is level with what it was.
 - A group of slight stages does not join the next group, a stage with threads is not reviewed, and sockets are not widened.
-- A pipe on one kernel costs 6 µs for each 4 KiB written and read, a third of it for garbage. It has no quick path.
+- A pipe on one kernel costs 7 to 8 µs for each 4 KiB written and read, a quarter of it for garbage. It has no quick path.
