@@ -130,7 +130,7 @@ func (c *Chip) status(ctx context.Context, d controller.Depth) Status {
 	go func() { hosts <- c.feelHosts(ctx) }()
 	s := c.statusOfKernels(ctx, d)
 	s.Hosts, s.Supervisor, s.FolderServer = <-hosts, c.SupervisorProcess().PID(), c.FolderServer()
-	s.Warnings = slices.Concat(s.Warnings, c.drainWarning(), versionWarning(s.Hosts))
+	s.Warnings = append(s.Warnings, slices.Concat(c.drainWarning(), versionWarning(s.Hosts))...) // never nil
 	c.keepFromFalling(s.Kernels)
 	for _, k := range s.Kernels {
 		s.Counters = s.Counters.Plus(k.Counters)
