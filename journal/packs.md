@@ -19,6 +19,9 @@ A first `cat` of 20,000 files, on 16 kernels with `power`, on four cores of a ho
 | packs alone | 7.6 | 4.3 | |
 | all four | 4.0 | 2.5 | 722 |
 
+Three later pairs, at a load of 40 to 70, took 12.5 to 13.1 s against 3.0 to 5.7. A first `grep -r` of 1,655 names that an earlier job had unpacked took 4.4 and 7.1 s against 0.4 and 0.6.
+100,000 files took 43 s at a load of 180, with 13 s of the server's CPU, and 17 s when cached.
+
 A wrong guess was that the store was all of it. Half of what packs left was the two `Hold`s of each file.
 
 ## Options

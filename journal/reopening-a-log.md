@@ -11,6 +11,7 @@ Those were half of all the waits of the longest chain of a build.
 | Kept files (`fs/folder_kept.go`, switch `kept-opens`) | From its third open for writing, a kernel counts one more open of the file, until a second after its last use. To the gateway and the server it is simply open. That ends before a guest takes its name, at the job's end, and when a server comes or goes |
 
 Counted in four `configure`s at once on 32 kernels, for each: opens that wait fell from 191 to 70, requests to the anchor from between 108 and 181 to none, and those to the gateway from between 100 and 170 to between 31 and 37.
+2,000 lines of `echo >>log` took 1.5 to 2.1 s before and 0.75 to 1.05 after, against 0.5 to 0.65 in a volume, in three pairs on four busy cores. The two changes were not timed apart, nor beside the day.
 
 ## Options
 | option | why, or why not |

@@ -23,6 +23,8 @@ For 1,655 names on 16 kernels with `power`, on four cores of a host with a load 
 | `rm -r`, before | 3.2 to 3.5 | 1.5 to 1.7 | 34,000 |
 | after | 2.3 to 2.9 | 1.0 to 1.2 | 14,000 |
 
+Later, in seven pairs with a load of 40 to 70, `rm -r` was faster in all, by 8 to 31%. `tar x` was faster in four and slower in three, by up to 57%, so **no gain in its time is shown.** Nothing was timed on a quiet host.
+
 ## What is left
 The aim was half of the time, and it was missed. The floor is one sync for each name, and a keeper's `fdatasync` is three waits for the disk in a row.
 
