@@ -48,6 +48,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [switches.md](switches.md): a switch and a counter for each short cut, and what each is worth.
 - [shares.md](shares.md): no job ruins another: effort, fork bombs, and the gate before a detached job.
 - [the-cliff.md](the-cliff.md): the day's second state, restraint, checkpoints in pieces, and two designs that lost.
+- [where-the-time-goes.md](where-the-time-goes.md): a batch beside the day, by phase and along its critical path; what had pushed the chip over the cliff.
 - [halving-a-change.md](halving-a-change.md): where a change's 9 µs go, streaks of quick calls, and why it was not halved.
 - [fewer-trips.md](fewer-trips.md): enclosures, escorts and windows of 20 ms; a model of the windows, and why a close must wait.
 - [a-builds-path.md](a-builds-path.md): scripts that were parted from their logs, what one compiler leaves to the next, and what stands in the way.
@@ -72,6 +73,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [waves.md](waves.md): why builds on 16 hosts went in waves.
 - [draining.md](draining.md): where new jobs wait during an upgrade.
 - [rolling-upgrades.md](rolling-upgrades.md): which builds share a chip, and how a host changes its program while jobs run.
+- [sixteen-hosts.md](sixteen-hosts.md): the stages of a trip on a rack and on 16 real hosts, what shortens them, and what does not.
 - [trips-on-real-machines.md](trips-on-real-machines.md): how much of a trip is the network, on five machines.
 - [syncs-beside-the-loop.md](syncs-beside-the-loop.md): keepers' overlapping syncs, and fans after the loss of a host.
 - [provisional-entries.md](provisional-entries.md): a commit rule that would halve the trip: modelled, and not built.
@@ -106,6 +108,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [spreading-threads.md](spreading-threads.md): threads that leave on trial, runs of pages, and heaps that grow from afar.
 - [teams.md](teams.md): threads leave before they have run, for as many kernels as the host has cores, and go home one by one.
 - [pipelines.md](pipelines.md): long pipes are widened and go in batches, stages are placed by their ticks for each byte, and what a logged byte costs.
+- [saving-a-linkers-heap.md](saving-a-linkers-heap.md): checkpoints cost a link a tenth at full size, and why that was left.
 - [short-threaded-tools.md](short-threaded-tools.md): linkers and git cannot spread, so what one kernel spends on them: huge pages made ahead, checkpoints in a pipeline, workers that doze.
 - [surveys.md](surveys.md): the critical paths of cargo and `go build`, and finding out that threads would fight before any leaves.
 - [false-sharing.md](false-sharing.md): eliding locks, against leases in logical time, for the few pages that all threads read.
@@ -139,6 +142,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [ptrace.md](ptrace.md): tracing across kernels, the layout of addresses, and `rseq`.
 - [guest-mounts.md](guest-mounts.md): mounts and namespaces for guests, free for a job that has none.
 - [pid-namespaces.md](pid-namespaces.md): numbers that are translated only at the guest's edge, and a seed's own pids and inodes.
+- [five-suites.md](five-suites.md): the tests of strace, systemd, libuv, GLib and CPython beside a riscv64 Linux, and what they found.
 - [the-queue.md](the-queue.md): jobs that wait for cores and memory, and going on without a blocked kernel.
 - [habits.md](habits.md): asking together for the pages that a thread regains in every round.
 - [rounds.md](rounds.md): rounds, barriers and pipelines of threads, and what is left of linkers' overhead.
