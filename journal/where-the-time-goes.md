@@ -76,6 +76,8 @@ Those took 11 ms on average, and 22 at the gateway, of which the median was 6. I
 
 With these and the first of [fewer trips](fewer-trips.md) and of the work on scripts, but not the longer slack, a chip's first batch beside the day took 14.3 to 16.3 s, with a limit of 11.3 to 12.1. After its first two seconds the p99 of all calls was 106 to 151 ms, but for the last step of a run, which had up to 614. We did not find why.
 A kill at the peak stalled its kernel for 1.3 s, and a pause for 1.8. `bursty` for 10 s had 76 and 81% of its calls within 50 ms, for 69% before.
+**The two versions were not timed in turn at full size.** On 32 kernels and four cores of a crowded host, at a tenth of the scale and in turn, 146cbe8f ended no batch and then made 12,900 jobs an hour, with a create's p99 of 744 and 2,024 ms.
+The tree with all of this and the other work of the time made 12,100 and 14,100, with 623 and 141.
 
 ## The cliff
 A thread at nice -20 took a part of each core, in pieces of 3 to 27 ms. Unlike a real host's theft, Linux can move others out of its way.
