@@ -52,6 +52,23 @@ A host with no translations now begins with the profiles that the chip's image c
 
 On `corvid`, Lua as placed took its modelled time with `-j8` (3.56 s) and with `-j64` (2.88 s), one run each. Little cores ran none and 10% of the instructions. Nothing was changed for that.
 
+## At full size
+We ran the quick workday for 36 s on 256 kernels and 32 cores, with the probe, at 0b667dae and at the same with these changes reverted, in turn. A run has one or two batches.
+The machine grew faster from run to run, by more than any effect of ours. Each cell is without, then with.
+
+| | first pair | second | third |
+|---|--:|--:|--:|
+| jobs an hour | 43,001; 59,902 | 66,228; 61,293 | 76,810; 78,209 |
+| s that virtual CPUs waited for their host | 22.3; 2.3 | 1.9; 3.5 | 0.5; 0.4 |
+| the last `configure` ends, s | 15.1; 8.9 | 9.5; 9.5 | 7.6; 5.8 |
+| worst p99, ms | 770; 227 | 188; 271 | 198; 202 |
+| memory, GiB | 19.2; 18.9 | 19.2; 17.6 | 20.8; 20.9 |
+| kernels that ran a compiler | 156; 149 | 164; 153 | 119; 129 |
+
+**This shows no gain in jobs an hour.** The medians are 66,228 and 61,293, and the ranges overlap. Only the third pair had a steady machine: there `configure` ended a fifth sooner, and jobs rose 2%.
+The batch now has no idle core until its last 2 s, so its CPU bounds it. Some scripts still open their logs from another kernel.
+**To prefer a warm kernel did not keep compilers on fewer kernels,** and we have not found why.
+
 ## What was tried, or only sized
 | | result |
 |---|---|
