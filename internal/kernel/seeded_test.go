@@ -201,9 +201,13 @@ func TestAJobSaysWhatItsSeedDidNotChoose(t *testing.T) {
 		send any
 		want string
 	}{
-		"input 0":  {message.Data{Stream: message.Stdin, Bytes: []byte("x")}, "it has read a pipe or a terminal"},
-		"load 0":   {nil, "it has read /proc/loadavg"},
-		"signal 0": {message.Signal{Number: 10}, "a signal came from outside"},
+		"input 0":      {message.Data{Stream: message.Stdin, Bytes: []byte("x")}, "it has read a pipe or a terminal"},
+		"load 0":       {nil, "it has read /proc/loadavg"},
+		"address 1":    {nil, "it has read the port or name that a socket was given"},
+		"address 2":    {nil, "it has read the port or name that a socket was given"},
+		"identifier 0": {nil, "it has read the identifier of a System V object"},
+		"terminal 0":   {nil, "it has read the number of a terminal"},
+		"signal 0":     {message.Signal{Number: 10}, "a signal came from outside"},
 	} {
 		run, err := runSeededAlone(guest, chaos.Options{}, args, func(client *sim.Client) { tell(client, c.send) })
 		if err != nil || run.status != 0 || !strings.Contains(run.notes, "may not repeat this run, since "+c.want) {

@@ -150,9 +150,17 @@ func (c *Call) storeSized(addr, lengthAddr uint64, value []byte) (int, error) {
 	return int(room), nil
 }
 
+// showAddress returns the bytes of an address that the guest is to see.
+func (c *Call) showAddress(address socket.Address) []byte {
+	if address.MayBeGiven() {
+		c.Thread.Process.NoteReading("the port or name that a socket was given")
+	}
+	return address.Bytes()
+}
+
 // storeAddress gives the guest an address, and its whole length.
 func (c *Call) storeAddress(addr, lengthAddr uint64, address socket.Address) error {
-	b := address.Bytes()
+	b := c.showAddress(address)
 	_, err := c.storeSized(addr, lengthAddr, b)
 	if err == nil {
 		c.Store(lengthAddr, int32(len(b)))

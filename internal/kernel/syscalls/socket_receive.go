@@ -97,7 +97,7 @@ func (r *receiving) recvmsg(c *Call, addr uint64, flags uint32) (uint64, error) 
 		return 0, err
 	}
 	if h := &r.header; h.Name != 0 {
-		from := r.last.From.Bytes()
+		from := c.showAddress(r.last.From)
 		c.Mem.Write(h.Name, from[:min(len(from), int(h.NameLen))])
 		c.Store(addr+abi.MsghdrNameLen, uint32(len(from)))
 	}

@@ -49,6 +49,9 @@ func getIPC(c *Call, kind sysv.Kind, size, flags uint64) (uint64, error) {
 	if got.New && s.job != (node.Name{}) {
 		err = onlyWaiting(next.Set(c.Task, &s.spend, s.job, sysctl.NoNextID))
 	}
+	if err == nil {
+		c.Thread.Process.NoteReading("the identifier of a System V object")
+	}
 	return uint64(got.ID), err
 }
 

@@ -170,6 +170,8 @@ func ioctlTerminal(c *Call) (uint64, error) {
 	case op.Command == abi.TIOCNOTTY:
 		_, err := c.Edit(&takingOver(c).adopt, setTerminal{last: takingOver(c).last})
 		return 0, onlyWaiting(err) // a terminal that has been taken since stays
+	case op.Command == abi.TIOCGPTN:
+		c.Thread.Process.NoteReading("the number of a terminal")
 	case op.Command == abi.TIOCGPGRP || op.Command == abi.TIOCGSID:
 		if reply.Bytes, err = c.showPIDAt(reply.Bytes); err != nil {
 			return 0, err

@@ -6,7 +6,9 @@
 #include <sys/auxv.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
+#include <sys/msg.h>
 #include <sys/random.h>
+#include <sys/socket.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
 
@@ -213,12 +215,25 @@ static int print_numbers(void) {
 
 static int read_load(void) { return read(open("/proc/loadavg", O_RDONLY), &(char){0}, 1) != 1; }
 
+/* Asks for any address of the family that ROUNDS gives. */
+static int read_address(void) {
+    struct sockaddr address = {.sa_family = rounds};
+    int fd = OK(socket(rounds, SOCK_DGRAM, 0));
+    OK(bind(fd, &address, rounds == AF_UNIX ? sizeof address.sa_family : sizeof address));
+    return getsockname(fd, &address, &(socklen_t){sizeof address});
+}
+
+static int read_identifier(void) { return msgctl(OK(msgget(IPC_PRIVATE, 0600)), IPC_RMID, NULL); }
+
+static int read_terminal(void) { return !ptsname(OK(posix_openpt(O_RDWR | O_NOCTTY))); }
+
 int main(int, char **argv) {
     static const struct { const char *name; void (*body)(int); int (*whole)(void); } modes[] = {
         {"increment", increment, race}, {"yield", increment_and_yield, race}, {"lock", test_then_set, race}, {"peterson", peterson, race},
         {"fenced", fenced_peterson, race}, {"sound", sound, race}, {"processes", NULL, race_of_processes}, {"medley", NULL, medley},
         {"failing", NULL, failing_medley}, {"input", NULL, await_input}, {"signal", NULL, await_signal},
-        {"numbers", NULL, print_numbers}, {"load", NULL, read_load},
+        {"numbers", NULL, print_numbers}, {"load", NULL, read_load}, {"address", NULL, read_address},
+        {"identifier", NULL, read_identifier}, {"terminal", NULL, read_terminal},
     };
     rounds = atol(argv[2]);
     for (size_t i = 0; i < sizeof modes / sizeof *modes; i++)

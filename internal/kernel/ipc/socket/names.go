@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -75,6 +76,18 @@ func (b binding) conflicts(old binding, k key) bool {
 
 // The ports that are given to a socket that asks for none, as on Linux.
 const firstFreePort, lastFreePort = 32768, 60999
+
+// freeName is the form of the abstract name that a unix socket gets if it asks for none.
+const freeName = "\x00%05x"
+
+// MayBeGiven reports whether the address is of the sort that a socket gets if it asks for none.
+func (a Address) MayBeGiven() bool {
+	if a.Path == "" {
+		return a.port >= firstFreePort && a.port <= lastFreePort
+	}
+	inode, err := strconv.ParseUint(a.Path[1:], 16, 64)
+	return err == nil && a.Path == fmt.Sprintf(freeName, inode)
+}
 
 // bindKey binds a key at its home, or any free port wherever one is left. Its answer is the key.
 type bindKey struct {
@@ -268,7 +281,7 @@ func (b *binder) bind(t *node.Task, s *socket, a Address, implicit bool) error {
 
 func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) error {
 	if s.unix() && a.Path == "" {
-		a.Path = fmt.Sprintf("\x00%05x", s.stat.Ino)
+		a.Path = fmt.Sprintf(freeName, s.stat.Ino)
 	}
 	c := &bindKey{key: s.keyOf(a), anyPort: !s.unix() && a.port == 0, binding: binding{
 		socket: s.name, kind: s.kind, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting && !s.unix(),
