@@ -145,6 +145,13 @@ func TestASeedFixesPIDsAndInodesOnAChipThatStaysUp(t *testing.T) {
 	})
 }
 
+func TestASeedNumbersStreamsApartFromFiles(t *testing.T) {
+	t.Parallel()
+	if run, err := runSeededAlone(compile(t, "testdata/seeded.c"), chaos.Options{}, "apart 0", nil); err != nil || run.status != 0 {
+		t.Errorf("it gave %+v, %v", run, err)
+	}
+}
+
 func TestSeedsFindRacesAndNothingElse(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/seeded.c")

@@ -54,7 +54,7 @@ func (m dateMap) show(n *node.Node, date int64) int64 {
 // ShowStat gives a file's numbers, owner and times as the thread is to see them.
 func (t *Thread) ShowStat(st *abi.Stat) {
 	if t.Credentials.Users().ShowStat(st); t.Role != nil {
-		st.Dev, st.Ino = t.Process.ShowDevice(st.Dev), t.Process.ShowInode(st.Ino)
+		st.Dev, st.Ino = t.Process.ShowDevice(st.Dev), t.Process.ShowInode(st.Ino, st.Mode)
 		dates, n := t.Role.director.dates, t.Task.Node
 		st.Atime, st.Mtime, st.Ctime = dates.show(n, st.Atime), dates.show(n, st.Mtime), dates.show(n, st.Ctime)
 	}

@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/fnv"
@@ -51,10 +52,15 @@ func (d *director) label(l labels, real uint64) uint64 {
 	return l[real]
 }
 
-// ShowInode returns the number that the process is to see for one. The process may be nil.
-func (p *Process) ShowInode(inode uint64) uint64 {
+// ShowInode returns the number that the process is to see for one, given its file's mode. The process may be nil.
+//
+// Pipes, sockets and files of no type are labelled apart. A kernel counts their inodes up from 1, so its past decides which equal a file's.
+func (p *Process) ShowInode(inode uint64, mode uint32) uint64 {
 	if p == nil || p.director == nil || inode == 0 {
 		return inode
+	}
+	if kind := mode & abi.S_IFMT; kind == abi.S_IFIFO || kind == abi.S_IFSOCK || kind == 0 {
+		inode = ^inode
 	}
 	return 1 + p.director.label(p.director.inodes, inode)
 }
@@ -74,7 +80,8 @@ func (p *Process) ShowRecords(records []byte) []byte {
 	}
 	records = slices.Clone(records)
 	for rest := records; len(rest) > 0; rest = rest[le.Uint16(rest[16:]):] {
-		le.PutUint64(rest, p.ShowInode(le.Uint64(rest)))
+		const typeAt, typeShift = 18, 12
+		le.PutUint64(rest, p.ShowInode(le.Uint64(rest), cmp.Or(uint32(rest[typeAt])<<typeShift, abi.S_IFREG)))
 	}
 	return records
 }
@@ -89,7 +96,8 @@ func (p *Process) ShowLink(target string) string {
 	if err != nil || strings.Contains(kind, "/") {
 		return target
 	}
-	return fmt.Sprintf("%s:[%d]", kind, p.ShowInode(inode))
+	mode := cmp.Or(map[string]uint32{"pipe": abi.S_IFIFO, "socket": abi.S_IFSOCK}[kind], abi.S_IFREG)
+	return fmt.Sprintf("%s:[%d]", kind, p.ShowInode(inode, mode))
 }
 
 // NoteReading is for something that the process is told, and that no seed fixes. The process may be nil.

@@ -46,7 +46,7 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 	if stat, ok := answer.(abi.Stat); ok && err == nil {
 		answer, _ = q.Round.Answer(4)
 		mount, _ := answer.(int32)
-		text += fmt.Sprintf("mnt_id:\t%d\nino:\t%d\n", cmp.Or(mount, fs.MountID(stat.Dev)), readerOf(t, q).ShowInode(stat.Ino))
+		text += fmt.Sprintf("mnt_id:\t%d\nino:\t%d\n", cmp.Or(mount, fs.MountID(stat.Dev)), readerOf(t, q).ShowInode(stat.Ino, stat.Mode))
 	}
 	answer, _ = q.Round.Answer(3)
 	if named, ok := answer.(proc.Named); ok {

@@ -38,7 +38,7 @@ func listMappings(t *node.Task, q *fs.Query, d *proc.Description, describe func(
 		if m.Source != nil {
 			m.Source = new(*m.Source)
 			reader := readerOf(t, q)
-			m.Source.Path, m.Source.Device, m.Source.Inode = found.paths[i], reader.ShowDevice(m.Source.Device), reader.ShowInode(m.Source.Inode)
+			m.Source.Path, m.Source.Device, m.Source.Inode = found.paths[i], reader.ShowDevice(m.Source.Device), reader.ShowInode(m.Source.Inode, abi.S_IFREG)
 		}
 		if m.ShownStart < m.End {
 			b.WriteString(describe(d, &m))

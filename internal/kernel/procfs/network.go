@@ -100,7 +100,7 @@ func fromSockets(text func([]socket.Listed) string) reader {
 	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
 		all, err := socket.List(t, &q.Round, readersNetwork(q))
 		for i := range all {
-			all[i].UID, all[i].Inode = q.Credentials.Users().Show(cred.UserIDs, all[i].UID), readerOf(t, q).ShowInode(all[i].Inode)
+			all[i].UID, all[i].Inode = q.Credentials.Users().Show(cred.UserIDs, all[i].UID), readerOf(t, q).ShowInode(all[i].Inode, abi.S_IFSOCK)
 		}
 		return text(all), err
 	}

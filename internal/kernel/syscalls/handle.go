@@ -40,7 +40,7 @@ func sysNameToHandle(c *Call) (uint64, error) {
 		Bytes, Type uint32
 		Inode       uint64
 		Generation  uint32
-	}{Bytes: 12, Type: ino64, Inode: c.Thread.Process.ShowInode(s.stat.Ino)}
+	}{Bytes: 12, Type: ino64, Inode: c.Thread.Process.ShowInode(s.stat.Ino, s.stat.Mode)}
 	if err := c.Load(c.Args[2], &room); err != nil {
 		return 0, err
 	} else if room > largestHandle {

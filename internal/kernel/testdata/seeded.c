@@ -213,6 +213,20 @@ static int print_numbers(void) {
     return 0;
 }
 
+/* Fails if a stream has the number of a file in /dev, as it does on a young chip, or if a FIFO has two. */
+static int compare_numbers(void) {
+    struct stat file;
+    for (int fd = 0; fd < 3; fd++) {
+        OK(fstat(fd, &file));
+        DIR *listing = opendir("/dev");
+        for (struct dirent *e; (e = readdir(listing));) CHECK(e->d_ino != file.st_ino);
+    }
+    OK(mkfifo("/tmp/fifo", 0600)), OK(stat("/tmp/fifo", &file));
+    DIR *listing = opendir("/tmp");
+    for (struct dirent *e; (e = readdir(listing));) CHECK(strcmp(e->d_name, "fifo") || e->d_ino == file.st_ino);
+    return unlink("/tmp/fifo");
+}
+
 static int read_load(void) { return read(open("/proc/loadavg", O_RDONLY), &(char){0}, 1) != 1; }
 
 /* Asks for any address of the family that ROUNDS gives. */
@@ -233,7 +247,7 @@ int main(int, char **argv) {
         {"fenced", fenced_peterson, race}, {"sound", sound, race}, {"processes", NULL, race_of_processes}, {"medley", NULL, medley},
         {"failing", NULL, failing_medley}, {"input", NULL, await_input}, {"signal", NULL, await_signal},
         {"numbers", NULL, print_numbers}, {"load", NULL, read_load}, {"address", NULL, read_address},
-        {"identifier", NULL, read_identifier}, {"terminal", NULL, read_terminal},
+        {"identifier", NULL, read_identifier}, {"terminal", NULL, read_terminal}, {"apart", NULL, compare_numbers},
     };
     rounds = atol(argv[2]);
     for (size_t i = 0; i < sizeof modes / sizeof *modes; i++)
