@@ -61,3 +61,28 @@ Two more of GLib's, the benchmarks `performance` and `reference`, need more than
 - 717 of strace's tests failed at first, and it looked like one bug of ours. strace 6.13 has no name for `riscv_hwprobe`, which glibc 2.41 calls, and so prints it whatever the filter. Our copy was given the name.
 - 18 of libuv's failed because two ran at once, on one port.
 - Both slow kinds of `multiprocessing` ran out of time in `test_thousand`, which looked like a lost wake-up. Alone it takes 32 s, and with 700 s both files pass.
+
+## A second tester, from the manual alone
+All of it ran on 4 kernels and three cores of a busy host. The judge was the host's x86-64 Linux.
+
+| tried | result |
+|---|---|
+| `unshare`, `nsenter`, `ps`, `pkill`, `lslocks`, `fuser`, `lsns`, `strace -f`, orphans, pid 1's signals, three levels | as on Linux, but that `/proc/self/cgroup` is empty. `bwrap` works; the host had none to compare |
+| the same, and `make -j8` of 25 files in a namespace, through 8 kills, and once with all four instances down for two minutes | the same objects each time |
+| a program that prints some 70 answers with pids in them, in a namespace, across kernels | one was wrong (below). Absent: `set_tid`, `NS_GET_PID_*`, the `lock:` lines of `fdinfo`, `/proc/PID/sched` and `timers` |
+| one seed, for a script with `make -j4` that prints pids, inodes and times | after the fixes, one output in 32 runs: 20 quiet, 8 beside other jobs and kills, and 2 each on new chips with 1 and 3 host cores |
+| Peterson's lock in relaxed atomics, with no barrier at the start, by `rvwmo` | found in 20 runs of 20 at 1,000 and 10,000 rounds, but **6 of 20 at 100**. With fences, or without `rvwmo`, in none |
+| a plain increment in four threads, 10,000 rounds, by default | 20 of 20, and qemu-user 3 |
+
+| was wrong | now |
+|---|---|
+| A queue's `NOTIFY_PID` was the chip's | The queue's home translates it for the reader |
+| The signal of `PR_SET_PDEATHSIG` had no sender, in any namespace | It has the parent and its user. The search for untranslated pids could not find this one, which was never filled in; the comparison did |
+| A seed's labels went by inode alone. A young chip's streams and pipes have small inodes, as files in `/dev` and the image do, so one seed printed 130 under `run` and 213 under `exec` | Pipes, sockets and files of no type are labelled apart. To go by the device is exact, but `getdents` and `readlink` do not know it. The price: in a seeded job `/proc/locks` has another inode than `stat` for a locked pipe |
+| Free ports, names of unbound unix sockets and System V identifiers differed for one seed, and nothing said so | The job says so, and for a terminal's number too. Network and IPC namespaces of its own would fix them, but would cut it off from the chip's other jobs |
+
+Free space, and what other jobs do to `/tmp`, still reach a seeded job without a note.
+
+**`huge_tables_harm_nobody_else` fails on 8 kernels in a cap of 12 GiB, and not for want of memory:** the group peaked at 1.3 GB, and nothing was killed.
+The cap is the default of `--host-memory`, a kernel's tables are bounded by a quarter of the guests' part of that, and descriptor 1,048,575 needs 2 GiB of it. So `dup2` gives `EMFILE`.
+In the same cap it fails with `--host-memory 12800MiB`, and passes with `13GiB`.
