@@ -6,7 +6,9 @@
 #include <sys/auxv.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
+#include <sys/msg.h>
 #include <sys/random.h>
+#include <sys/socket.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
 
@@ -211,14 +213,41 @@ static int print_numbers(void) {
     return 0;
 }
 
+/* Fails if a stream has the number of a file in /dev, as it does on a young chip, or if a FIFO has two. */
+static int compare_numbers(void) {
+    struct stat file;
+    for (int fd = 0; fd < 3; fd++) {
+        OK(fstat(fd, &file));
+        DIR *listing = opendir("/dev");
+        for (struct dirent *e; (e = readdir(listing));) CHECK(e->d_ino != file.st_ino);
+    }
+    OK(mkfifo("/tmp/fifo", 0600)), OK(stat("/tmp/fifo", &file));
+    DIR *listing = opendir("/tmp");
+    for (struct dirent *e; (e = readdir(listing));) CHECK(strcmp(e->d_name, "fifo") || e->d_ino == file.st_ino);
+    return unlink("/tmp/fifo");
+}
+
 static int read_load(void) { return read(open("/proc/loadavg", O_RDONLY), &(char){0}, 1) != 1; }
+
+/* Asks for any address of the family that ROUNDS gives. */
+static int read_address(void) {
+    struct sockaddr address = {.sa_family = rounds};
+    int fd = OK(socket(rounds, SOCK_DGRAM, 0));
+    OK(bind(fd, &address, rounds == AF_UNIX ? sizeof address.sa_family : sizeof address));
+    return getsockname(fd, &address, &(socklen_t){sizeof address});
+}
+
+static int read_identifier(void) { return msgctl(OK(msgget(IPC_PRIVATE, 0600)), IPC_RMID, NULL); }
+
+static int read_terminal(void) { return !ptsname(OK(posix_openpt(O_RDWR | O_NOCTTY))); }
 
 int main(int, char **argv) {
     static const struct { const char *name; void (*body)(int); int (*whole)(void); } modes[] = {
         {"increment", increment, race}, {"yield", increment_and_yield, race}, {"lock", test_then_set, race}, {"peterson", peterson, race},
         {"fenced", fenced_peterson, race}, {"sound", sound, race}, {"processes", NULL, race_of_processes}, {"medley", NULL, medley},
         {"failing", NULL, failing_medley}, {"input", NULL, await_input}, {"signal", NULL, await_signal},
-        {"numbers", NULL, print_numbers}, {"load", NULL, read_load},
+        {"numbers", NULL, print_numbers}, {"load", NULL, read_load}, {"address", NULL, read_address},
+        {"identifier", NULL, read_identifier}, {"terminal", NULL, read_terminal}, {"apart", NULL, compare_numbers},
     };
     rounds = atol(argv[2]);
     for (size_t i = 0; i < sizeof modes / sizeof *modes; i++)
