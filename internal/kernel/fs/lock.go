@@ -354,7 +354,7 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	l := newLock(t.Node, d, 0, f.Type)
 	l.Whole, l.Taker, l.Job = true, f.PID, f.Job
-	request := &setLock{File: file, Lock: l, Wait: f.Wait}
+	request := &setLock{File: file, Lock: l, Wait: f.Wait, outside: streamNumber(d)}
 	if isLockedOutside(d, 0) {
 		f.outside = cmp.Or(f.outside, &outsideLocking{request: *request})
 		return f.outside.step(t, d)
@@ -381,7 +381,7 @@ func (r *RecordLock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	request := &setLock{File: file, Test: r.Test, Wait: r.Wait}
+	request := &setLock{File: file, Test: r.Test, Wait: r.Wait, outside: streamNumber(d)}
 	if !r.ask.Begun() && r.outside == nil {
 		if request.Lock, err = r.resolve(t, d); err != nil {
 			return nil, err

@@ -16,6 +16,7 @@ func init() { codec.Register(ListLocks{}, []HeldLock(nil)) }
 // A HeldLock is a line of /proc/locks.
 type HeldLock struct {
 	Device, Inode uint64
+	Mode          uint32
 	// PID is 0 for a record lock that belongs to an open file.
 	PID         int32
 	Type        int16 // abi.F_RDLCK or abi.F_WRLCK
@@ -36,21 +37,21 @@ func (ListLocks) Serve(t *node.Task) (any, error) {
 	}
 	var held []HeldLock
 	for _, file := range slices.SortedFunc(maps.Keys(tables), byNumber) {
-		number := file.number()
+		number, mode := file.number(), uint32(abi.S_IFREG)
 		if in := part.Of(t.Node).inodes.Look(file.Inode); in != nil && file.Volume.writable() {
-			number = cmp.Or(in.Number, number)
+			number, mode = cmp.Or(in.Number, number), in.Mode
 		}
-		shown := cmp.Or(tables[file].outside, fileNumber{file.Volume.device(), number})
+		shown := cmp.Or(tables[file].outside, fileNumber{file.Volume.device(), number, mode})
 		for _, l := range tables[file].locks {
 			held = append(held, HeldLock{
-				Device: shown.device, Inode: shown.inode, PID: cmp.Or(l.Owner.PID, l.Taker), Type: l.Type, Whole: l.Whole, First: l.First, Last: l.Last,
+				Device: shown.device, Inode: shown.inode, Mode: shown.mode, PID: cmp.Or(l.Owner.PID, l.Taker), Type: l.Type, Whole: l.Whole, First: l.First, Last: l.Last,
 			})
 		}
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(watchPart.Of(t.Node).watchers), compareInodes) {
 		if w := signallingOf(t.Node, name); w != nil && w.lease.taker != 0 && w.lease.kind != abi.F_UNLCK {
 			held = append(held, HeldLock{
-				Device: w.file.Volume.device(), Inode: w.file.number(), PID: w.lease.taker, Type: int16(w.lease.target), Last: math.MaxInt64,
+				Device: w.file.Volume.device(), Inode: w.file.number(), Mode: abi.S_IFREG, PID: w.lease.taker, Type: int16(w.lease.target), Last: math.MaxInt64,
 				Lease: true, Breaking: w.lease.target != w.lease.kind,
 			})
 		}

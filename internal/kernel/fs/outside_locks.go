@@ -54,11 +54,11 @@ type outsideLocking struct {
 func (o *outsideLocking) step(t *node.Task, d *caps.Description) (any, error) {
 	r := &o.request
 	if r.outside == (fileNumber{}) {
-		stat, err := o.identify(t, d)
+		stat, err := d.File().Stat(t, &o.stat)
 		if err == node.ErrWait {
 			return nil, err
 		}
-		r.outside = fileNumber{stat.Dev, stat.Ino}
+		r.outside = numberOf(stat)
 	}
 	// The chip knows the holder of a record lock, and finds deadlocks. But flock gives up its old lock even if it fails.
 	if !o.heldOutside && (r.Lock.Whole || !r.isBarred(t.Node)) {
@@ -76,16 +76,21 @@ func (o *outsideLocking) step(t *node.Task, d *caps.Description) (any, error) {
 	return r.Serve(t)
 }
 
-// A fileNumber is what /proc/locks calls a file that is LockedOutside, whose locks are filed under a name of their own. It is zero for any other.
-type fileNumber struct{ device, inode uint64 }
-
-// identify asks no client.
-func (o *outsideLocking) identify(t *node.Task, d *caps.Description) (abi.Stat, error) {
-	if stream, isStream := d.File().(Unnamed); isStream {
-		return *stream.Inode(), nil
-	}
-	return d.File().Stat(t, &o.stat)
+// A fileNumber is what /proc/locks calls a stream or a file that is LockedOutside, whose locks are filed under a name of their own. It is zero for any other.
+type fileNumber struct {
+	device, inode uint64
+	mode          uint32
 }
+
+// streamNumber is zero unless the file is a pipe, a socket or the like.
+func streamNumber(d *caps.Description) fileNumber {
+	if stream, isStream := d.File().(Unnamed); isStream {
+		return numberOf(*stream.Inode())
+	}
+	return fileNumber{}
+}
+
+func numberOf(st abi.Stat) fileNumber { return fileNumber{st.Dev, st.Ino, st.Mode} }
 
 func (r *setLock) isBarred(n *node.Node) bool {
 	lt := part.Of(n).locks[r.File.key()]

@@ -204,7 +204,7 @@ func locks(t *node.Task, q *fs.Query, _ int) (string, error) {
 		if l.Last == math.MaxInt64 {
 			last = "EOF"
 		}
-		fmt.Fprintf(&b, "%d: %s  %s %d %s:%d %d %s\n", i+1, class, access, cmp.Or(owners[i], -1), deviceText(reader.ShowDevice(l.Device)), reader.ShowInode(l.Inode, abi.S_IFREG), l.First, last)
+		fmt.Fprintf(&b, "%d: %s  %s %d %s:%d %d %s\n", i+1, class, access, cmp.Or(owners[i], -1), deviceText(reader.ShowDevice(l.Device)), reader.ShowInode(l.Inode, l.Mode), l.First, last)
 	}
 	return b.String(), err
 }

@@ -224,6 +224,16 @@ static int compare_numbers(void) {
     OK(mkfifo("/tmp/fifo", 0600)), OK(stat("/tmp/fifo", &file));
     DIR *listing = opendir("/tmp");
     for (struct dirent *e; (e = readdir(listing));) CHECK(strcmp(e->d_name, "fifo") || e->d_ino == file.st_ino);
+    int ends[2];
+    OK(pipe(ends));
+    for (int named = 0; named < 2; named++) {
+        int fd = named ? OK(open("/tmp/fifo", O_RDWR)) : ends[0];
+        char locks[256] = "", number[32];
+        OK(flock(fd, LOCK_EX)), OK(fstat(fd, &file)), OK(read(OK(open("/proc/locks", O_RDONLY)), locks, sizeof locks - 1));
+        sprintf(number, ":%lu ", file.st_ino);
+        CHECK(strstr(locks, number));
+        OK(close(fd));
+    }
     return unlink("/tmp/fifo");
 }
 
