@@ -33,7 +33,7 @@ func (s *Controller) makeChanges(ctx context.Context) {
 	for pause := markEvery; wait.Sleep(ctx, pause); {
 		r, vote, _ := s.acceptor.State()
 		if seen != nil && r.Layout().Weights() != seen.Layout().Weights() {
-			s.weighedAt = time.Now()
+			s.weighings.Note(time.Now())
 		}
 		if r != seen {
 			seen, seenAt = r, time.Now()
@@ -140,15 +140,12 @@ func (s *Controller) plans(r *members.Membership) (plans []replica.Change) {
 	return append(plans, departures(replica.PlanRemove, unwanted)...)
 }
 
-// reweighAfter is how long the weights must have stood before they change with no new host.
-const reweighAfter = time.Minute
-
 // weigh returns new weights for the members and any newcomer, if they need them.
 func (s *Controller) weigh(layout replica.Layout, newcomer ...int) replica.Weights {
 	vitals := map[int]members.Vitals{}
 	for _, host := range append(layout.Members(), newcomer...) {
 		vitals[host] = s.peer(host).Vitals
-		if newcomer == nil && (vitals[host].Pace == 0 || s.ailmentOf(host) != "" || time.Since(s.weighedAt) < reweighAfter) {
+		if newcomer == nil && (vitals[host].Pace == 0 || s.ailmentOf(host) != "" || s.weighings.AreFresh(time.Now())) {
 			return ""
 		}
 	}

@@ -33,8 +33,8 @@ type Controller struct {
 	changed chan struct{}
 	// advising keeps old advice from being written over new.
 	advising sync.Mutex
-	// weighedAt is when makeChanges last saw the weights change.
-	weighedAt time.Time
+	// weighings are the changes of weights that makeChanges has seen.
+	weighings members.Weighings
 	// shortages are those that it last found, however new.
 	shortages []Shortage
 

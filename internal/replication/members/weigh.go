@@ -31,6 +31,27 @@ func (p *Pacer) Add(took time.Duration) time.Duration {
 	return Median(p.samples)
 }
 
+// Weights stand for shortestStand at least. On shared machines a host's speed comes and goes, and to follow it would move kernels every minute.
+// So each change that comes soon after the last doubles that time. See journal/sixteen-hosts.md.
+const shortestStand, longestStand = time.Minute, 16 * time.Minute
+
+// Weighings is what a controller remembers of the changes of weights.
+type Weighings struct {
+	last  time.Time
+	stand time.Duration
+}
+
+// Note takes a change.
+func (w *Weighings) Note(now time.Time) {
+	if now.Sub(w.last) > w.stand+longestStand {
+		w.stand = 0
+	}
+	w.last, w.stand = now, min(max(2*w.stand, shortestStand), longestStand)
+}
+
+// AreFresh reports that the weights are to change only for a new host.
+func (w *Weighings) AreFresh(now time.Time) bool { return now.Sub(w.last) < w.stand }
+
 // Weigh returns the weights that some hosts should have, or none if those in force are near enough.
 func Weigh(vitals map[int]Vitals, inForce replica.Weights) replica.Weights {
 	hosts := slices.Sorted(maps.Keys(vitals))
