@@ -1,6 +1,6 @@
 # Provisional entries: a shorter trip that blocks no take-over
 
-**Designed and model-checked. Not built.**
+**Designed and model-checked. Not built:** on [16 real hosts](sixteen-hosts.md) even its bound is over the cliff.
 
 ## The problem
 With R for the network's round trip and S for a sync, a call between kernels takes 2R + 2S. The day has a cliff at 14 ms. On [five virtual machines](trips-on-real-machines.md) under the day, 2R + 2S alone was 7 to 24 ms, so on those today's rule cannot carry it. No rule needs less than R.

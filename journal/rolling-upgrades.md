@@ -13,7 +13,7 @@
 A package is outside in one of two ways. Nothing inside imports it, and it imports no encoder: the harnesses, the models and reports, and the makers of images. Or it is imported, is no part of a replay, and can only compute: the rules for a host's cores.
 The release's name is outside too. `cmd/rookery` and the Go toolchain never counted, but nothing put them in a running chip's place. Now `upgrade` compares the running binaries, so a mended `crypto/tls` rolls too.
 
-**The line is narrow.** Of the 125 commits that changed the product between 0.3.0 and this entry, 3 would have rolled. The translator is the largest thing that might go outside, since it must agree with the interpreter.
+**The line is narrow.** Of the 125 commits that changed the product between 0.3.0 and this entry, at most 3 would have rolled. The translator is the largest thing that might go outside, since it must agree with the interpreter.
 But that is a test's word and no import's, and a release that mends a wrong instruction would halt a kernel whose log has the wrong result. All modules are inside, since `go.mod` is one file.
 
 ## How a host changes

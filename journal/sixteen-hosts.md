@@ -55,6 +55,35 @@ It would add up to 8 ms to a trip on a quick network, so it needs a rule that fo
 **The rack had a fault of its own.** Linux shares cores among sessions first, and all its exchanges were in the caller's. Each host now has one. A quarter of `workday` with `--at-once 8` for 30 s, one run each, with half a core stolen: 91.7% made and a worst p99 of 16.5 s before; 96.9% and 9.2 s after.
 With compilers in `SCHED_IDLE` and each host's instances in its exchange's session it was 99.6% and 2.8 s, but little was stolen in that run. No build ended within 30 s in any.
 
+## The workloads, with the product as it is
+Single runs on the 16 calm hosts, which by then lost 1.0 to 1.4 cores each. Every build that ended was compared with qemu-user's, and the day checks its own answers. On 16 hosts its flat-out phase was cut short.
+
+| | measured | aim |
+|---|---|---|
+| `build --at-once 12` alone | the first four batches took 67 to 68 s, and the rest over 70: at most 210,000 jobs an hour | |
+| the same in `workday`, whose forced moves fall on the builds | the first took 99 s | |
+| beside the day, for 100 s | between 118 and 157 s, so about half of the first row's rate | 70% |
+| the day there: made; median `mmap` and create; worst p99 | 79.9%; 77 and 213 ms; 69 s | all; 500 ms |
+| its threads that were behind at the end: half; 90%; the last | 0.11 s; 43 s; 88 s | |
+| a host killed beside 8 batches, at a quarter of the day's rate: its 16 kernels ran again, half; the last | 0.9 s; 2.9 s | 3 s |
+| the p99 of each second then: before; at worst; back under 0.7 s | 0.15 to 0.9 s; 3.4 s; after 15 s | 15 s |
+| 8 hosts rolled and rolled back under three batches | 16 changes in 64 s. Batches took 70 s for 45, and none of 738 small jobs failed or took over 1.7 s | none fails |
+| 1,000 kernels on all 32, with 2.1 cores of each stolen; the day for 40 s beside 8 batches: made; worst p99 | 66.9%; 31 s, with 114 take-overs and no fault | all; 1 s |
+
+At its full rate the day has no catching up to measure, since it never keeps up. The lost host's removal, 24 s after the kill, put the p99 at 1.1 to 1.8 s until the run ended 8 s later. Two of those 8 batches had not ended when the chip was stopped, and nor had seven on 1,000 kernels, where the first took 110 s. Those take-overs were not looked into.
+`bench`'s own p99 is too high after a host's loss: that host's stamps are missing, so their replays count, and gave 4 s where no kernel had stood for 0.2. `test/hosts/series` reads those of all.
+
+| cores of a host's 8 | tunnel | exchange | keeper | kernels and compilers | stolen | idle | MB a second: sent; to disk |
+|---|--:|--:|--:|--:|--:|--:|---|
+| `workday`'s builds alone, with their tail | 0.3 | 0.4 | 0.2 | 1.6 | 1.0 | 3.8 | 16; 24 |
+| beside the day | 0.4 | 0.7 | 0.2 | 3.1 | 1.4 | 1.3 | 35; 43 |
+
+So builds alone mostly wait, in round trips one after another: some 2,200 core-seconds of compiling would take 17 s of these 128 cores. Three batches on 8 hosts took 42 to 49 s, and 62 to 65 for 146cbe8f, minutes later on the same machines.
+One LLVM tree on 16 hosts was not run.
+
+**Shares followed the other tenants.** With no fault, `workday` had 62 take-overs. Some host was always a third slower than the median, and another one a minute later, so the chip was weighed anew as often as it may be: 20 moves of seats in seven minutes, of which 4 were given up.
+Each change that comes soon after the last now doubles how long the weights stand, up to 16 minutes. That was not run on real hosts.
+
 ## A rule that weakens no promise: not built
 Rule 6 of [provisional entries](provisional-entries.md) is there because a seat syncs an entry before it has proof of its causes. If it keeps the entry in memory until then, no disk ever has one that is not proven, and recoveries stay as they are and ask nobody.
 Execution still takes R for a trip. But commits then follow at R + 2S, and execution can be ahead of them only by what is in flight. It also needs 16 to 20 vouches for each batch, where the bound above sends none.
