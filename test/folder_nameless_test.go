@@ -180,3 +180,20 @@ func TestTheHostRemovesAFileThatAJobHasJustOpened(t *testing.T) {
 	expect(t, "the removed file, and the replaced one", sh.do("cat <&4; cat <&5"), "2\n1\n")
 	sh.exits(0)
 }
+
+// The host's change leaves the chip without the bytes. Each kernel makes one file, since the gateway sees only its own inodes.
+func TestARemovedFileKeepsTheBytesThatOnlyTheHostHas(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := localMachine(t).shell(t, "--dir", dir)
+	for _, cpu := range []string{"0", "1", "2"} {
+		for _, c := range []struct{ edit, want string }{{"chmod 600 a", "1\n"}, {"echo 2 >>a", "1\n2\n"}} {
+			s.do("taskset -c " + cpu + " sh -c 'echo 1 >a'")
+			s.enter("exec 4<a\n")
+			s.do("true")
+			run(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-ec", c.edit)))
+			expect(t, "after "+c.edit+", the file of kernel "+cpu, s.do("rm a; cat <&4"), c.want)
+		}
+	}
+	s.exits(0)
+}

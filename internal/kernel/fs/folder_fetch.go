@@ -123,7 +123,7 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 		}
 	}
 	in.takeRights(stat)
-	answer.Taken, answer.Bereft = true, wasRead && in.Unfetched && in.isOpen()
+	answer.Taken, answer.Unfetched, answer.Bereft = true, in.Unfetched, wasRead && in.Unfetched && in.isOpen()
 	return answer, nil
 }
 
@@ -202,8 +202,8 @@ type refreshed struct {
 	Dated bool
 	// Mapped says that mappings may show the old bytes until the new ones are fetched.
 	Mapped bool
-	// Bereft says that it is open, and has just been left without the bytes that were fetched.
-	Bereft bool
+	// Unfetched says that the inode lacks its bytes. Bereft says that it is open, and has just been left without those that were fetched.
+	Unfetched, Bereft bool
 	// Presumed is as in a sharing.
 	Presumed bool
 }
@@ -245,7 +245,7 @@ func (r refreshed) Install(n *node.Node) {
 		file.content, file.pack = r.Stat.Content, r.Stat.Pack
 	}
 	file.seen.Version, file.mode, file.sharing.behind, file.sharing.presumed = now, r.Stat.Mode, false, r.Presumed
-	file.cut = foldermsg.Version{}
+	file.cut, file.sharing.unfetched = foldermsg.Version{}, r.Unfetched
 	file.renamed, file.relinked, file.story, file.overtaken = false, false, 0, file.overtaken || was != now
 	if r.Mapped || r.Bereft && f.held[r.Inode] == 0 { // the server may soon have no way to a file that it does not hold
 		g.fetch(n, f, r.Inode).forOpenFile = true

@@ -25,6 +25,8 @@ type sharing struct {
 	users   foldermsg.Users
 	// behind says that the host has bytes in it which the chip has yet to fetch.
 	behind bool
+	// unfetched says that its last refresh left it without its bytes. isUnfetched sees only the gateway's own inodes.
+	unfetched bool
 	// presumed says that it has kept its bytes through a new ctime. They are not trusted once it has a name again.
 	presumed bool
 	// severed says that it was given up while it was open, before the Result of its removal had told its users.
@@ -48,7 +50,8 @@ func (file *hostFile) mayBeShared() bool {
 // It then keeps its record after a guest has removed it.
 func (g *gateway) isShared(n *node.Node, name node.Name) bool {
 	file := g.files.Look(name)
-	if !file.isTheHosts() && file.sharing.users == foldermsg.NoUsers && !isUnfetched(n, name) { // the host need not have the bytes of a temporary file
+	hasBytes := !file.sharing.unfetched && !isUnfetched(n, name)
+	if !file.isTheHosts() && file.sharing.users == foldermsg.NoUsers && hasBytes { // the host need not have the bytes of a temporary file
 		return false
 	}
 	usedOnHost := file.sharing.users == foldermsg.SomeUsers // then an open that has not been told of matters too
