@@ -89,9 +89,10 @@ A third model that wrote none of the changes read each hunk that takes a line fr
 | `other_kinds_are_refused` wants `EINVAL` only for time namespaces | Right: the other two exist now, and have tests of their own |
 | `TestPageInChromium` takes tooltips out before it looks for a raw tag | Accepted. A tag that broke out of an attribute would still show, and the page's script no longer counts as a match |
 | `TestTurnsAreFewerWhileKernelsAreBehind` wants 8 turns for 16; `TestAComputationHasItsRationAndNoMore` has 14 slices of 0.3 ms for 6 of 0.7; an errand may last 200 ms for 50 | They state new policies, as exactly as the old ones |
+| `TestAnySwitchesMayBeOff` draws each switch by itself, since there are over 64 | As strict. Its seeds are the same, and give other sets |
 | `TestTheEmulatorInAChroot` has `sh` as a link | Stricter |
 | The fake server of `kernel/fs` gives every other file in a pack | Stricter |
-| The tests of delegated descriptors, engines, balance, warmth, releases, the page and the folder's link | Only helpers, names and signatures |
+| The tests of delegated descriptors, engines, balance, warmth, releases, the page, the folder's link, and those that name a set of switches | Only helpers, names and signatures |
 
 **Two proofs that no right answer can be had.** Each is sound for a narrower case than its reproducer, and each reproducer has a right answer that was not built. Their entries now say so.
 

@@ -96,7 +96,7 @@ Not tried: rsync itself, `--connect`, folders on FUSE or NFS, a drain of many ho
 ## After 146cbe8f
 A third tester, a model that wrote none of that work, read the changes of folders, descriptors, pipes, signals and placement as they were committed, and tried them on four cores of a host whose load was 60 to 430.
 Of the PID namespaces it read only a part. Linux and a build of 146cbe8f were the judges. **It found no loss, wrong answer or hang that the new work had brought.**
-It did find that two proofs claimed too much: see [the changed tests](changed-tests-of-0.4.md#after-146cbe8f).
+It found one old wrong answer, [an open file that lost its bytes](bugs/cb1-removed-open-file-loses-its-bytes.md), and mended it. It also found that two proofs claimed too much: see [the changed tests](changed-tests-of-0.4.md#after-146cbe8f).
 
 | difference from Linux | in 146cbe8f | outcome |
 |---|---|---|
@@ -110,7 +110,7 @@ It did find that two proofs claimed too much: see [the changed tests](changed-te
 
 | subject | what held |
 |---|---|
-| random calls in a folder and in `/tmp`, beside the same program on Linux | 38 sorts of step, by threads and children on four kernels, with the host's edits in between: 35,000 steps in 50 stories, through 200 kills and pauses of kernels and servers. Also without root, and on three hosts. One story ended with 125, as documented, for an open file that the host moved while there was no server |
+| random calls in a folder and in `/tmp`, beside the same program on Linux | 38 sorts of step, by threads and children on four kernels, with the host's edits in between: 65,000 steps in about 95 stories, through 300 kills and pauses of kernels and servers. Also without root, by `--connect`, and on three hosts. One story showed that bug. Another ended with 125, as documented, for an open file that the host moved while there was no server |
 | the project's own stories | 16 seeds of `RandomCalls` and 5 of `RandomStories`, from 77000 |
 | packs | `image prune` beside a chip that is up or down, packs that were removed or damaged, a lost server, `cp`, and an export |
 | kept files | 13 things that the host or the job does just after six appends, on each of four kernels, all as in 146cbe8f. Three appenders and the host, while a job and the host rotate the log: 10,000 lines, each once. In one run each, the host saw a line after a median of 35 ms, where it took 240 from another kernel than the gateway |
@@ -121,11 +121,13 @@ It did find that two proofs claimed too much: see [the changed tests](changed-te
 | signals of the clients | 126 cases of `riscv64` beside Linux, 68 of `exec` and `run` beside 146cbe8f, and a terminal's keys |
 | PID namespaces | 21 scripts of `unshare`, `nsenter`, job control and fork storms beside Linux, and seven under a seed |
 | sockets | every option up to 79 on six levels with ten lengths, and short netlink requests. No kernel halted |
-| rolling | there, back and there again, on one host and on three at once, under a shell, a detached job with a lock, `exec` and `riscv64` |
+| rolling | there, back and there again, on one host and on three at once, under a shell, a detached job with a lock, `exec` and `riscv64`. Then four times more, with `upgrade` killed at random and an instance restarted |
 | custom instructions | from the manual: `x0`, floating point, `lr` and `sc`, counters, state, a signal's handler, threads, a report and `model` |
 | claims | 24 kernels filled a disk of 1.4 GB twice. Each got `ENOSPC`, the files were right, and 373 MB stayed free. That was before the sum's margin changed |
-| `rookery check`, with all faults | `--load day`, seed 256894444; `--load build`, seed 1566152710; `--hosts 4`, seed 3807418555. 294,517 calls, and every promise was kept |
+| `rookery check`, with all faults | `--load day`, seed 256894444; `--load build`, seed 1566152710; `--hosts 4`, seed 3807418555; 12 kernels with `--load build,day`, seed 3516096078. 365,685 calls, and every promise was kept. All were before that bug's fix |
+| simulators | `kernel/fs`, `caps` and `vm` with seeds after 880000, and eight tests of `kernel` with three after 990000 |
+| earlier reproducers | All 19 of wrong answers pass, and 70 of 72 of bugs. j4's ran out of time on the busy cores, and passed when it was run alone. t5's can no longer set its case up, nor with 146cbe8f |
 
 Two alarms were the tester's own: arguments that x86-64 and riscv64 evaluate in other orders, and a probe of an unmapped address that a longer mapping had since covered.
 
-Not tried: `image pull`, the live page, sbuild, a fault amid a roll, `--connect`, FUSE, and any chip of over 24 kernels. So the new sharing of cores was hardly reached, since that needs a full host.
+Not tried: `image pull`, the live page, sbuild, FUSE, and any chip of over 24 kernels. So the new sharing of cores was hardly reached, since that needs a full host.

@@ -1,4 +1,4 @@
-# cz1: an open file lost its bytes when a job removed it
+# cb1: an open file lost its bytes when a job removed it
 
 **Showed** With no fault. A job made a file in a folder and kept it open. The host changed its mode or appended to it, and the job removed it. A read of the descriptor then gave `ESTALE`. 146cbe8f has it.
 
