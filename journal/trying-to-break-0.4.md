@@ -124,7 +124,7 @@ It found one old wrong answer, [an open file that lost its bytes](bugs/cb1-remov
 | rolling | there, back and there again, on one host and on three at once, under a shell, a detached job with a lock, `exec` and `riscv64`. Then four times more, with `upgrade` killed at random and an instance restarted |
 | custom instructions | from the manual: `x0`, floating point, `lr` and `sc`, counters, state, a signal's handler, threads, a report and `model` |
 | claims | 24 kernels filled a disk of 1.4 GB twice. Each got `ENOSPC`, the files were right, and 373 MB stayed free. That was before the sum's margin changed |
-| `rookery check`, with all faults | `--load day`, seed 256894444; `--load build`, seed 1566152710; `--hosts 4`, seed 3807418555; 12 kernels with `--load build,day`, seed 3516096078. 365,685 calls, and every promise was kept. All were before that bug's fix |
+| `rookery check`, with all faults | `--load day`, seed 256894444; `--load build`, seed 1566152710; `--hosts 4`, seed 3807418555; 12 kernels with `--load build,day`, seed 3516096078. 365,685 calls, and every promise was kept. After that bug's fix, `--load build,day`, seed 1546929438: 48,752 calls, and every promise was kept. It took 181 s, and the tester's own limit had ended a run before it at 170 s with no verdict |
 | simulators | `kernel/fs`, `caps` and `vm` with seeds after 880000, and eight tests of `kernel` with three after 990000 |
 | earlier reproducers | All 19 of wrong answers pass, and 70 of 72 of bugs. j4's ran out of time on the busy cores, and passed when it was run alone. t5's can no longer set its case up, nor with 146cbe8f |
 
