@@ -104,7 +104,7 @@ It found one old wrong answer, [an open file that lost its bytes](bugs/cb1-remov
 | A program with 17 MB of text shows about 15 MB more of RSS, and `mincore` has 15 pages after one was touched | 1 page | It follows from `large-programs`. `--memory 16m` took the spare pages back, and killed nothing |
 | A script appends to its log every 30 ms. The server is killed, and the host at once renames the log: status 125, and the last lines are in the rescued copy | also, 16 times of 16 | The manual has it for a file that is open, and one that was closed a moment ago counts as such |
 | After the host's `chattr +i`, an open for appending of a file that was open a moment ago succeeds, and the command ends with 125 | also | Open. Nothing is lost |
-| Under `riscv64`, a program that catches a SIGHUP which it inherited as ignored never gets it | also | Open |
+| Under `riscv64`, a program that catches a SIGHUP which it inherited as ignored never gets it | also | Open. The client takes a SIGHUP that it passes on as a wish to end the job, so under `nohup` a later stall would end it |
 | Two jobs with one seed, whose arguments have the same last parts, have the same pid. So their `/tmp/x.$$` is one file | pids differed | By reading. It is the price of a run that repeats |
 | `pause` in the routine of a custom instruction gives SIGILL | no routines | Open |
 
