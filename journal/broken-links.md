@@ -6,7 +6,7 @@ showed every instance up and every kernel running. Nothing was wrong by the rule
 a channel between two kernels has one way, and a build needs them all.
 
 ## Two levels
-**Between hosts, whole connections go round** ([links.go](../internal/replication/instance/links.go)). A third host joins the caller to a connection that it dials
+**Between hosts, whole connections go round** ([links.go](../internal/replication/hostnet/links.go)). A third host joins the caller to a connection that it dials
 itself, and the two ends speak TLS through it. Relaying parcels in the exchange was the first plan, and was not built: it would have carried the
 trunks and left out clients, `status`, files and the clocks, which all dial for themselves. Hosts read each other's clocks once a second
 anyway, so a reading that takes more than a second is the sign, and a healthy chip sends nothing new.
