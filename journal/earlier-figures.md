@@ -315,6 +315,24 @@ The multiples are of the fastest. The cores waited for other tenants for 7.9 and
 
 Each rate of `workday` rests on the one or two builds that ended within the minute. One run of `rookery bench survive` on 0.4.0 struck 60 instances, and all of its 20 builds were right.
 
+## 0.4.0 at b39e1980
+**0.4.0 beside 0.3.0,** on EPYC cores, with the versions in turn: `rookery bench build --quick`, and `rookery bench workday --quick --duration 60s --seed 48311`.
+qemu-user made 17,700 and 20,500 jobs an hour, both in the first run, and the multiples are of the faster. In quiet runs on such a machine it has made 18,600 to 20,100.
+
+| | 0.3.0, at 6d5399bb | 0.4.0, at b39e1980 | aim |
+|---|---|---|---|
+| core-seconds that the cores waited for other tenants | 90, 1.2, 10 | 1.4, 13, 7.2 | |
+| **`workday` for 60 s,** thousand jobs an hour, with all of the day made | 46, 57, 38 | **54, 37, 55** | |
+| against qemu-user | 2.2, 2.8, 1.9 | **2.6, 1.8, 2.7** | 6 |
+| p99 of the worst kind of call, ms | 947, 178, 558 | 365, 554, 425 | 50 |
+| longest wait, s | 2.1, 0.9, 1.5 | 1.1, 1.9, 1.5 | |
+| host memory, GiB | 20.1, 20.2, 19.4 | 19.7, 17.9, 19.3 | |
+| **`build`,** thousand jobs an hour | 88, 110, 92 | **124, 110, 109** | |
+| against qemu-user | 4.3, 5.4, 4.5 | **6.0, 5.3, 5.3** | 8 |
+
+The two cannot be told apart by these runs, and each rate of `workday` rests on the one or two builds that ended within the minute. One run of `rookery bench survive` on 0.4.0 struck 60 instances, and all of its 22 builds were right.
+A change of `day` alone [costs about 9 µs](halving-a-change.md) there. With half of the host's time stolen, [the day collapses](the-cliff.md).
+
 ## 0.2.0
 **On quiet Xeon cores,** at a431c84b. qemu-user made 30,200 and 31,800 jobs an hour, and the multiples are of the faster.
 
@@ -347,3 +365,30 @@ Each rate of `workday` rests on the one or two builds that ended within the minu
 
 On another such machine, `build` made 94, 93 and 95 thousand jobs an hour with the first version, a453335, against 126, 129 and 132. Beside the day that version ended no build, and made 37% with a p99 of 111 s. That is its third run: most figures of the other two were not recorded.
 Where other tenants take much of the time, `workday` is far slower. [Older code](#at-54df3ffc) once ended no build there.
+
+### On many hosts
+These are [single runs](waves.md) of nearby commits, on shared virtual machines of 8 cores.
+
+| | measured | aim |
+|---|---|---|
+| builds on 16 hosts, 304,000 jobs an hour, against four chips of 4 | 3.7 times their mean; 3.45 without the slowest | 3.7 |
+| `workday` on 16 hosts: builds, against builds alone | 54% | 70% |
+| the day there: made; p99 | 93 to 96%; 34 to 58 s | all; 250 ms |
+| 1,000 kernels on 32 hosts, beside 190,000 jobs an hour: made; p99 | 98.5%; 18 s | all; 500 ms |
+
+The day's busiest threads need a round trip between kernels in 14 ms, and on full hosts one takes 25 to 45.
+
+### Other work
+These ran on 8 cores of a busy Xeon, and scatter by 15% or more. The aims are for 32. Each link has the method.
+
+| times qemu-user's speed | measured | aim |
+|---|---|---|
+| [a whole package](oldest-first.md), libogg, whose outputs were not compared | 7.8 to 8.8 | 9 |
+| `ninja`: cold; warm | 3.7; 4.4 | 4.5 |
+| [lld; mold; `go build`; cargo](rounds.md) | 0.7 to 0.9; 0.5 to 0.6; 1.85; 2.0 | 1.4; 0.8; 2; 3 |
+| 8 threads: a stencil; a matrix product; a sharded table; a pipeline | 0.56; 2.2; 0.44; 0.23 | 0.5 |
+| 8 threads with a queue: long items; short ones | 0.67; 0.10 | 0.5 |
+| [tiny new tests](drop-in.md) through `rookery-riscv64`, against qemu-user 10, one at a time: static; dynamic | 0.66; 1.4 | 0.5 |
+| the same, eight at a time | 0.41 to 0.51; 0.84 | 0.5 |
+
+A round trip between two kernels of an idle chip took about 230 µs: `go test ./internal/replication/instance -run - -bench Hop`, with 16 kernels on 8 cores of a shared Xeon.

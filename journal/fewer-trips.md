@@ -78,6 +78,22 @@ That host lost one to two cores, and its runs were near the cliff, so only the c
 | A process that arrives shares its table of mounts and its signals' actions with the last that came ([the patch](experiments/fewer-trips/share-on-arrival.patch)). They are 1 KB of a move's 7, and 4 KB in memory | 8.00, 8.15 | 8.01, 8.20 |
 | A paced window's slices and its gathering are longer too: 1.1 and 2 ms, for 0.7 and 1 | 8.18, 9.23 | 8.13, 9.29 |
 
+## At full size, in turn
+`rookery bench workday --quick --duration 60s --seed 70913` at f6a25199, in [the build with timesheets](where-the-time-goes.md), on 32 virtual EPYC cores of family 25. qemu-user made 20,300 jobs an hour there.
+All of the day was made in each run, and every output was right.
+
+| | `--without long-slack` | as it is |
+|---|---|---|
+| core-seconds that the cores waited for the host's | 14.8, 4.4, 3.3 | 3.5, 1.7, 1.6 |
+| **thousand jobs an hour** | 46.7, 55.0, 57.3 | **63.5, 59.2, 64.6** |
+| batches, s | 27.1, 24.4; 22.4, 21.3; 21.7, 20.3 | 19.9, 18.0; 20.4, 20.2; 21.2, 16.9, 17.8 |
+| thousand windows a second | 22.1, 22.0, 22.1 | 19.0, 19.0, 18.8 |
+| p50 of a create, ms | 34, 33, 33 | 42, 42, 41 |
+| its p99 | 245, 142, 135 | 152, 151, 147 |
+| p99 of the worst kind | 275, 170, 180 | 186, 187, 177 |
+
+**So the long slack stays.** By itself it gains 15% by the medians, and its worst run is 3% above the best without it. The host took more from each run without it, which may be a part of that. A typical call waits a quarter to two fifths longer.
+
 ## What was not built
 **A close that does not wait.** It is a third of the waits that are left. But the closer may tell another thread at once, and that one's open must get the freed number. So the closer or the opener has to wait.
 

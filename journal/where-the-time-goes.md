@@ -120,6 +120,45 @@ A slack of 17 ms gave 34.5 G/s for 31.0 once there were fewer trips, and 21 gave
 **Wrong guesses.** That the cliff was stolen time, rescuers or hurrying: those only follow. That keepers stall in their syncs: those are 2 s of the 28 that they spent in long steps, and the rest is waiting for a core and sending.
 That urgent mail loses its urgency: a hop takes 2.3 to 3.3 ms, and a folder's call takes several.
 
+## The table again, with the long slack
+This is f6a25199 on another machine, of family 25, where qemu-user took 59.2 s for a batch. So it cannot be set beside the first table. Each column is the second batch beside the day, in the median one of [three runs in turn](fewer-trips.md#at-full-size-in-turn).
+
+| | `--without long-slack` | as it is |
+|---|--:|--:|
+| jobs an hour | 55,000 | 63,500 |
+| the batch, s | 21.1 | **17.8** |
+| **the limit** | 219 s / (32 - 20.1) = **18.5** | 204 s / (32 - 19.3) = **16.0** |
+| the same with no day | 6.9 | 6.4 |
+| **seconds until 50%, 90% and the last had finished** | | |
+| start | 0.1, 0.1, 0.1 | 0.1, 0.1, 0.1 |
+| `configure` | 7.8, 8.5, 8.5 | 7.0, 7.8, 7.8 |
+| compiling | 19.4, 19.9, 20.2 | 16.3, 16.6, 16.8 |
+| linking | 20.4, 20.9, 21.1 | 17.3, 17.4, 17.7 |
+| tests | 21.0, 21.1, 21.1 | 17.7, 17.8, 17.8 |
+| whole builds | 20.7, 21.1, 21.1 | 17.5, 17.8, 17.8 |
+| kernels, of the 129 that took part | 16.3, 20.4, 21.1 | 13.2, 17.2, 17.8 |
+| **the day's calls over the whole run, typical; slowest 1%, ms** | | |
+| `mmap` | 11; 124 | 15; 135 |
+| create | 33; 142 | 42; 152 |
+| the worst kind's slowest 1%; the longest wait | 170; 1,009 | 186; 577 |
+| **cores of 32, until 90% of the builds had finished** | | |
+| computing: guest code; kernels; replicas | 9.9; 11.3; 3.2 | 11.0; 10.9; 2.8 |
+| computing: checkpoints; the collector; other programs and the rest | 0.8; 0.5; 0.8 | 0.7; 0.4; 0.8 |
+| sending; sleeping and waking | 1.7; 1.0 | 1.7; 1.1 |
+| on disk: writing logs; idle for the disk | 1.4; 0.1 | 1.3; 0.1 |
+| idle; stolen | 1.3; 0.0 | 1.2; 0.0 |
+| **the builds' threads until then, s** | | |
+| computing | 219 | 204 |
+| waiting for a core; a turn; behind the day | 382; 300; 58 | 311; 198; 45 |
+| waiting for the folder; another kernel; a place | 67; 22; 4 | 65; 20; 5 |
+| **the critical path, s** | | |
+| computing | 6.5 | 3.4 |
+| waiting for a core; a turn; behind the day | 9.5; 2.7; 0.9 | 5.5; 2.2; 0.7 |
+| waiting for the folder; another kernel; a place | 1.1; 0.2; 0 | 4.1; 1.5; 0.2 |
+
+**A batch is now within 1.11 to 1.16 times its limit in all six runs, so what is left is the day's CPU.** All ten builds end within a second of the median one. In two of the six, as on the left, the last had no `configure`, so it was a Lua.
+The p99 of all calls was 372 to 547 ms in the day's first two seconds, 113 to 165 after that, and 231 to 538 in its last step, in the three runs with the long slack.
+
 ## What stands in the way
 - **The day's CPU.** A batch is within 1.3 times its limit, and that limit is 11 to 12 s because all else takes 18 cores. Six times qemu-user is 6.6 s, which takes a day at its floor.
 - **The last 2.5 s** are zlib's last compiles, links and tests, one after another. Only fewer round trips in `configure` bring them forward.
