@@ -390,5 +390,3 @@ These ran on 8 cores of a busy Xeon, and scatter by 15% or more. The aims are fo
 | 8 threads with a queue: long items; short ones | 0.67; 0.10 | 0.5 |
 | [tiny new tests](drop-in.md) through `rookery-riscv64`, against qemu-user 10, one at a time: static; dynamic | 0.66; 1.4 | 0.5 |
 | the same, eight at a time | 0.41 to 0.51; 0.84 | 0.5 |
-
-A round trip between two kernels of an idle chip took about 230 µs: `go test ./internal/replication/instance -run - -bench Hop`, with 16 kernels on 8 cores of a shared Xeon.
