@@ -142,3 +142,9 @@ Seed 982187253 on 32 cores, whose load passed 200: 55 scenes, 553 faults, 373,93
 We had guessed that an outside client's server had died, but no fault of that scene strikes one. The scene now attaches first only if the job shows as waiting for its folder and its host has lost its state folder since the job began. It still wants the right sums, and no help otherwise.
 With both seeds it then passed, and one run took that way, after a wipe of the job's host.
 The independent check accepted that, and had an old copy that still names the folder excepted. It noted that the manual had not named this case: 0.3.0's job went on from its cache there. The changelog now does.
+
+## The whole audit at 6d31302e
+Seed 424735791 on 32 cores, whose load passed 300: 55 scenes, 647 faults, 432,294 calls and 2,989 jobs. The judge caught all 1,857 errors that it planted. Many scenes had no time for some of their faults.
+No answer was wrong, and `hosts-freeing` passed. But the audit **failed** on P16, in `failed-hosts`: `hosts remove` ended with 125, saying that an instance could not stay up, four seconds after that had come up again. The host was drained all the same.
+
+**The cause** is old. The supervisor's report of such an instance stood for ten seconds, whatever followed. It now stands only while that instance has no process: `TestAnInstanceThatRunsAgainIsNoTrouble`.

@@ -192,7 +192,7 @@ func (s *supervisor) noteFailure(id int, how string) {
 	}
 	w.notBefore = time.Now().Add(min(firstBackoff<<min(w.failures, 16), lastBackoff))
 	if w.failures++; w.failures >= hopeless {
-		s.chip.reportTrouble(fmt.Sprintf("instance %d cannot stay up: it %s", id, how))
+		s.chip.reportTrouble(fmt.Sprintf(cannotStayUp+": it %s", id, how))
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // troubleLasts is how long a report stands. The supervisor repeats one that is still true.
 const troubleLasts = 2 * lastBackoff
 
+// cannotStayUp begins a report about one instance. That stands only while the instance has no process, since this one may last.
+const cannotStayUp = "instance %d cannot stay up"
+
 // reportTrouble is how the supervisor tells of an instance that never lives to answer for itself.
 func (ps Processes) reportTrouble(what string) {
 	hostfile.Leave(ps.Path("processes/trouble"), []byte(what)) // with no sync, since that may be what fails
@@ -28,7 +31,10 @@ func (ps Processes) Trouble() error {
 	}
 	if info, err := os.Stat(ps.Path("processes/trouble")); err == nil && time.Since(info.ModTime()) < troubleLasts {
 		what, _ := os.ReadFile(ps.Path("processes/trouble"))
-		return errors.New(string(what))
+		var id int
+		if _, err := fmt.Sscanf(string(what), cannotStayUp, &id); err != nil || ps.Process(id).PID() == 0 {
+			return errors.New(string(what))
+		}
 	}
 	switch {
 	case ps.IsDescribed():
