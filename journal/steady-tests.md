@@ -66,6 +66,7 @@ Each was `.ci/run` in a fresh clone, as root on 32 cores, unless its row says ot
 | b39e1980 | 28 minutes | 18,009 passed, 0 failed, 134 skipped |
 | 146cbe8f | 29 minutes; and 27 | the same, twice |
 | 0b667dae, the narrow tests of `./test`, two to a core | | 1,788 passed. The 2 tests of the page in Chromium failed, since a change had made a status's empty warnings `null`. That is mended |
+| e03cfeff | 24 minutes | 18,323 passed, 0 failed, 141 skipped |
 
 No whole run has been made on two cores without root. It would take over four hours, by the CPU time of a run on 32.
 The tests that most want more cores were run so at 77dde77d, as `nobody`, one by one and on a busy host: the first 26 that declare more than two in `needs.txt`. All passed, or skipped for want of root, in 94 minutes. `TestWorkloads` alone took 26.

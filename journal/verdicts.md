@@ -148,3 +148,4 @@ Seed 424735791 on 32 cores, whose load passed 300: 55 scenes, 647 faults, 432,29
 No answer was wrong, and `hosts-freeing` passed. But the audit **failed** on P16, in `failed-hosts`: `hosts remove` ended with 125, saying that an instance could not stay up, four seconds after that had come up again. The host was drained all the same.
 
 **The cause** is old. The supervisor's report of such an instance stood for ten seconds, whatever followed. It now stands only while that instance has no process: `TestAnInstanceThatRunsAgainIsNoTrouble`.
+After that, `failed-hosts` and `failed-calls` passed with this seed and two others, through 161 faults. `rookery check --kernels 64 --load build,day` kept every promise in 343,298 calls, with seed 2240532195. The whole audit was not run again.
