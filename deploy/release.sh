@@ -16,10 +16,18 @@ top=$work/$name
 install -D -m 755 -t "$top/bin" "$work/rookery"
 ln -s rookery "$top/bin/rookery-riscv64"
 install -D -m 644 -t "$top/include" guest/rookery.h
-install -D -m 644 -t "$top/share/doc/rookery" README.md CHANGELOG.md LICENSE
-install -D -m 644 -t "$top/share/doc/rookery/docs" docs/*.md docs/*.png
-install -D -m 644 -t "$top/share/doc/rookery/chips" chips/*.toml
-install -D -m 644 -t "$top/share/doc/rookery/deploy" deploy/*.exp deploy/*.sbatch deploy/*.service
+doc=$top/share/doc/rookery
+for file in README.md CHANGELOG.md LICENSE docs/*.md docs/*.png docs/*.svg chips/*.toml chips/cores/*.toml guest/rookery.h guest/examples/*.c \
+	deploy/README.md deploy/*.exp deploy/*.sbatch deploy/*.service guest/workloads/README.md internal/replication/README.md internal/storage/folder/README.md; do
+	install -D -m 644 "$file" "$doc/$file"
+done
+# A link to what the archive lacks becomes text that names its place in the source.
+find "$doc" -name '*.md' | while read -r page; do
+	grep -o ']([^):#][^):#]*' "$page" | cut -c3- | sort -u | while read -r link; do
+		target=$(realpath -m --relative-to "$doc" "${page%/*}/$link")
+		[ -e "$doc/$target" ] || sed -Ei "s|\[([^][]*)\]\($link(#[^)]*)?\)|\1 (\`$target\` in the source)|g" "$page"
+	done
+done
 completion() {
 	"$work/rookery" completion "$1" >"$work/completion"
 	install -D -m 644 "$work/completion" "$top/share/$2"

@@ -129,3 +129,56 @@ killed, one after another, and all succeeded.
 
 All 257 stressors of stress-ng's `os` class ran for a second each on 5 kernels. None hung, and none halted a kernel. Twenty failed, and
 about fifty skipped themselves. All but one of the failures want something that is missing. `full` wanted a wild `lseek` on `/dev/full` to succeed, which it now does.
+
+# The tables that the manual had
+
+## What `./test.sh` checks
+| test | result |
+|---|---|
+| Lua 5.4.7 and zlib 1.3.1, by `make -j8` on 16 kernels | the same files as under qemu-user |
+| `xz -T16` and Go's compiler, on 1 kernel and on 16 | the right output |
+| GCC 12's C torture tests | all 1,577 that qemu-user passes. Fewer than 16 cores run a sample |
+| Go's short tests of `sync`, `math`, `time`, `os` and related packages | pass |
+| [guest/tests](../guest/tests), over 550 cases, and 3,600 random calls on files | as on Linux |
+| 20,000 [random calls with odd arguments](../test/testdata/odd/odd.c), on files, mappings, `execve`, terminals, sockets and `wait` | as on Linux. Of two faults in one call, Rookery may name the other |
+
+## Beside qemu-user 10
+Each test ran once under qemu-user 10 and once by [`rookery riscv64`](../docs/testing.md), on the default chip of `up`. [The journal](drop-in.md) has the method.
+
+| suite | tests | pass under qemu-user | pass here | pass only under qemu-user |
+|---|--:|--:|--:|--:|
+| GCC 12's `gcc.c-torture/execute`, at `-O0` and `-O2` | 3,280 | 3,271 | 3,271 | 0 |
+| glibc 2.36, in 14 directories from `dirent` to `time` | 1,097 | 994 | 1,062 | 2 |
+
+Those two skip themselves: `tst-mount` for want of `fsopen`, and half of `tst-ttyname`, before there were PID namespaces. `tst-execveat` and `tst-thread-affinity-pthread2` were run separately, and the latter can time out on an overloaded host.
+With a kernel killed every 2.5 s, GCC's verdicts stay the same. So do 256 of 258 of glibc's: the other two exceed their own limit of 20 s, as they do under qemu-user.
+
+Each test of the Linux Test Project 20260930 ran once by `rookery run --kernels 4`, and once under qemu-user 10 as root of a user namespace. [The journal](linux-test-project.md#beside-qemu-user-10) has the method.
+
+| suite | tests | pass under qemu-user | pass here | pass only under qemu-user |
+|---|--:|--:|--:|--:|
+| the Linux Test Project: system calls | 1,525 | 781 | 976 | 11 |
+| the Linux Test Project: Open POSIX | 1,588 | 1,426 | 1,511 | 2 |
+
+Two of those, `clock_gettime04` and `shm_open_23-1`, pass on quiet cores, but can miss a limit of time on a crowded host.
+The others need `fsopen`, PID or time namespaces, huge pages, access times, a Linux later than 6.12, or something that `/proc` lacks.
+
+## Larger suites
+These were last counted before release 0.2.0, against qemu-user 7.2. [The journal](compatibility-runs.md) has the method, and each case that differs.
+
+| suite | pass under qemu-user | of those, pass here |
+|---|--:|--:|
+| Python's tests of the OS, stress-ng, and Go's standard library | 9,902 | 9,895 |
+| Go's standard library [with no image](../docs/images.md#gos-tests), with subtests | 60,104 | 60,078 |
+
+Of their own tests, strace fails 8 of 1,407, systemd 13 of 322, libuv 1 of 444, GLib 1 of 324, and CPython 4 files of 480. [The journal](five-suites.md) says why, and which of them a riscv64 Linux fails too.
+
+Builds of Linux 6.12, and builds by `dpkg-buildpackage`, meson, cmake, ccache, mold, clang, cargo, dune and gfortran, have given the same bytes as under qemu-user.
+The test suites of git, tar, GMP and jq have passed. Java, node, ruby, sqlite, rsync and tmux have each done a small job.
+
+## How Go's standard library is run with no image
+Only under [`riscv64`](../docs/testing.md#the-hosts-programs) can a guest start the host's programs, and some tests of Go's standard library start `go`. For those, mount a riscv64 toolchain too:
+```
+export GOARCH=riscv64 R=$(go env GOROOT) T=$HOME/go-riscv64; go build -o $T/linux_riscv64/ cmd/{go,gofmt,compile,asm,link,vet,cover}
+go test -short -exec "rookery run --mount $R:ro --mount $T:$R/pkg/tool:ro --mount $T/linux_riscv64:$R/bin:ro -e PATH=$R/bin:/usr/bin" std
+```

@@ -390,3 +390,60 @@ These ran on 8 cores of a busy Xeon, and scatter by 15% or more. The aims are fo
 | 8 threads with a queue: long items; short ones | 0.67; 0.10 | 0.5 |
 | [tiny new tests](drop-in.md) through `rookery-riscv64`, against qemu-user 10, one at a time: static; dynamic | 0.66; 1.4 | 0.5 |
 | the same, eight at a time | 0.41 to 0.51; 0.84 | 0.5 |
+
+## What the manual had of 0.2.0, and of 0.4.0 at 731d61c8
+**0.4.0 beside 0.3.0,** in turn on EPYC cores of family 25, by the commands below with `--seed 26407`. qemu-user made 19,900 and 23,300 jobs an hour, and the multiples are of the faster.
+
+| | 0.3.0, at 6d5399bb | 0.4.0, at 731d61c8 | aim |
+|---|---|---|---|
+| core-seconds that the cores waited for other tenants | 2.9, 0.9, 0.7 | 1.0, 0.4, 7.8 | |
+| **`workday` for 60 s,** thousand jobs an hour, with all of the day made | 46, 63, 59 | **77, 80, 74** | |
+| against qemu-user | 2.0, 2.7, 2.5 | **3.3, 3.4, 3.2** | 6 |
+| p99 of the worst kind of call, ms | 566, 164, 181 | 185, 178, 184 | 50 |
+| longest wait, s | 2.2, 1.1, 0.8 | 0.9, 0.6, 1.2 | |
+| host memory, GiB | 19.9, 21.0, 20.3 | 19.9, 19.1, 20.7 | |
+| **`build`,** thousand jobs an hour | 108, 103, 113 | **132, 142, 136** | |
+| against qemu-user | 4.6, 4.4, 4.8 | **5.7, 6.1, 5.8** | 8 |
+
+A rate of `workday` rests on two or three builds. [A second machine](fewer-trips.md#at-full-size-in-turn) gave 2.9 to 3.2 times. With half of the host's time stolen, [the day collapses](the-cliff.md).
+
+The last run's 7.8 s include these. `survive` struck 60 instances, and all 27 builds were right. A change of `day` cost 8.0 µs. `bursty` for 20 s made 97% of its calls, and 69% within 50 ms.
+
+In 0.2.0 a round trip between two idle kernels took about 230 µs: `go test ./internal/replication/instance -run - -bench Hop`, with 16 kernels on 8 cores of a shared Xeon.
+
+### On many hosts
+These are [single runs](sixteen-hosts.md) of 0.4.0, on virtual machines that lost 1 to 2 of their 8 EPYC cores to other tenants. [0.2.0's](earlier-figures.md#on-many-hosts) were better, on other machines.
+
+| | measured | aim |
+|---|---|---|
+| builds on 16 hosts, jobs an hour | at most 210,000 | |
+| `workday` there: builds, against builds alone | about half | 70% |
+| the day there: made; p99 | 80%; 69 s | all; 250 ms |
+| 1,000 kernels on 32 hosts, beside builds: made; p99 | 67%; 31 s | all; 500 ms |
+
+The day's busiest threads need a round trip between kernels in 14 ms, and there one takes 52 or more.
+
+### Other work
+† is 0.4.0 on 32 quiet EPYC cores. The rest is 0.2.0 on 8 of a busy Xeon, unless said, and scatters by 15% or more. The aims are for 32.
+
+| times qemu-user's speed | measured | aim |
+|---|---|---|
+| [a whole package](oldest-first.md), libogg, whose outputs were not compared | 7.8 to 8.8 | 9 |
+| `ninja`: cold; warm | 3.7; 4.4 | 4.5 |
+| [lld; mold](saving-a-linkers-heap.md) † | 0.90; 0.50 | 1.4; 0.8 |
+| [`go build`; cargo](rounds.md) | 1.85; 2.0 | 2; 3 |
+| [pipelines](pipelines.md): heavy stages; light ones † | 0.38 to 0.69; 0.09 to 0.15 | 0.5 |
+| 32 threads: a stencil; a matrix product; a sharded table † | 0.37 to 0.51; 0.48 to 1.17; 0.12 to 0.14 | 0.5 |
+| 8 threads with a queue: long items; short ones | 0.67; 0.10 | 0.5 |
+| [tiny new tests](tiny-tests.md), one at a time: static; dynamic † | 0.37; 0.66 | 0.5 |
+| the same, four at a time † | 0.33; 0.54 | 0.5 |
+
+| | measured | aim |
+|---|---|---|
+| a serial job on 256 kernels, against its time on one | 0.95 to 1.23 | 1.1 |
+| [`tar x` and `rm -r` in a folder](round-trips-to-folders.md), against 0.1.0's time | 5 to 6 | 1 |
+| [a first `cat` of 20,000 files](packs.md) there, by 0.4.0 on 4 crowded cores | 3.0 to 5.7 s | |
+| [a large random file, read from another of 8 kernels](bulk-reads.md); with `--host-memory 8g` | 155; 70 to 130 MiB/s | 400 |
+| [scalar floating point](floating-point.md), against native time | 1.1 to 3.9 | 3 |
+
+[The journal](d59d5dab/performance.md) has the other workloads' last figures.

@@ -128,7 +128,7 @@ Its disk was 11,950 MiB, and 16,015 after the `diff`, since each checkpoint name
 A file also costs about 5 KB of memory, however small: a quarter of a million, with 3.8 GB, left 2.8 GB.
 
 ## All of LLVM
-[The recipe](../docs/workloads.md#the-whole-of-llvm) was run on virtual machines of 8 cores and 32 GiB, with durability `power` and an instance killed every minute. The first three runs did not end as one job. [The fourth did.](#in-one-job)
+[The recipe](../guest/workloads/README.md#the-whole-of-llvm) was run on virtual machines of 8 cores and 32 GiB, with durability `power` and an instance killed every minute. The first three runs did not end as one job. [The fourth did.](#in-one-job)
 
 | run | hosts | how far | |
 |---|---|---|---|

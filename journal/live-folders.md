@@ -13,7 +13,7 @@ against every interleaving on one Linux machine, showed that no snapshot design 
 | live, cached, written through | 303 | 0 | 0 |
 | live, with no cache (1.2 to 4.6 ms a call) | 0 | 0 | 0 |
 
-The live designs go wrong only in a race within the delay of one message. [design.md](../docs/design.md#live-folders) has the rules that were built.
+The live designs go wrong only in a race within the delay of one message. [design.md](../internal/storage/folder/README.md) has the rules that were built.
 
 ## Choices
 Unless numbers are given, an option was weighed and not built.

@@ -67,3 +67,27 @@ Each host keeps the monotonic time in its state folder until it reboots, and one
 ### Pools of memory
 A host's pool is made anew a few seconds after hosts are added, drained, lost or found to ail. A host that has taken in more than its guests' part keeps it, and has none to give until enough has come free.
 A kernel with a process that is older than the change may take again as much as it had, if its pool has got worse. Files that nobody uses leave the host's memory for its disk, and still count.
+
+# The second cut: from 240 KB to under 190
+A round of features had added 39 KB, and three rounds of "leave each page no longer than you found it" had only made its sentences denser, and once cut true facts.
+
+| option | result |
+|---|---|
+| Denser sentences | Tried in each round. It gained nothing that lasted |
+| Delete the rare limits | Refused: they hold, and whoever meets one needs it |
+| Divide by reader | Chosen. docs/ keeps what a user does and meets. Mechanisms, their bounds and how they are checked go to a README.md beside their code, word for word, and the user's page keeps a sentence and a link |
+
+So the manual is shorter, and the project's prose is not: about 59 KB moved, and 6 KB of summaries were written.
+
+| from | to |
+|---|---|
+| architecture.md; design.md's table of homes and its placement; the queue's and the census's workings | internal/README.md |
+| survival.md's steps, files and finer bounds; design.md's rules of windows | internal/replication/README.md |
+| folders.md's servers, finer limits and tests | internal/storage/folder/README.md |
+| promises.md's "checked by", faults and audit | test/README.md |
+| the definitions of workloads | guest/workloads/README.md |
+| Slurm and systemd | deploy/README.md |
+| figures and runs of earlier releases | earlier-figures.md, compatibility-runs.md |
+
+**The release archive** lacked the tutorial's plots, and all that the manual links to outside docs/. To ship every linked file would ship the journal and, by its links, the source. So it has the four READMEs that a user may need, and any other link becomes text that names its place in the source.
+`TestTheManualHasNoDeadLink` and `TestAnInstalledBinaryNeedsNoCheckout` follow every link and anchor, and `TestTheManualIsShort` holds the size.

@@ -38,6 +38,9 @@ func TestAnInstalledBinaryNeedsNoCheckout(t *testing.T) {
 			install.Dir = source
 			run(t, install)
 			must(0, os.RemoveAll(source))(t)
+			if way == "release archive" {
+				checkLinks(t, filepath.Join(prefix, "share/doc/rookery"))
+			}
 
 			installed := rig.Binary{Path: filepath.Join(prefix, "bin/rookery")}.With(store.HomeVariable, filepath.Join(prefix, "store"))
 			outside := func(args ...string) string {

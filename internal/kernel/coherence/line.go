@@ -8,7 +8,7 @@
 // Invariant: a kernel that holds a copy is among the line's holders. A grant is listed before it is
 // sent, no grant is made during a change, and grants and recalls travel on one ordered channel; so
 // when the last holder has answered, no copy of the old state is left anywhere. The short cuts that
-// docs/architecture.md lists each bend one of these premises, and say how they keep the conclusion.
+// internal/README.md lists each bend one of these premises, and say how they keep the conclusion.
 //
 // A row of the design's table needs three small types:
 //

@@ -25,6 +25,6 @@
 //
 // The rest are short cuts, each of which bends that protocol in one way to save messages: handover.go, pair.go,
 // consign.go, release.go, loan.go, lasting.go, enclose.go, reserve.go, offer.go, vacancy.go and remote_atomic.go. Consignments and releases give pages up through
-// surrender.go, and so does a pool that is dry (exile.go). docs/architecture.md lists them all.
+// surrender.go, and so does a pool that is dry (exile.go). internal/README.md lists them all.
 // Audit (audit.go) states what must hold in spite of them all.
 package vm

@@ -16,6 +16,6 @@
 // When hosts come and go the Layout changes (placement.go, mover.go) and seats move (reseat.go). A slow host keeps its
 // seats, and leads nothing (ailing.go).
 //
-// docs/design.md states the rules, spec/ checks them, and docs/survival.md follows a take-over
+// docs/design.md states the rules, spec/ checks them, and ../README.md follows a take-over
 // through this code.
 package replica
