@@ -51,6 +51,20 @@ Their output was the same with instances killed. That gain is the batches': `sta
 
 Threads were only measured, 32 of [habits/threads.c](experiments/habits/threads.c): the stencil made 0.37 to 0.51 of qemu-user's speed, the matrix product 0.48 to 1.17, and the table 0.12 to 0.14.
 
+## Wide pipes were taken out
+They gave a wrong answer, and their model had been loosened to allow it: in `writer | head -c N` the writer could end with 0 where Linux always kills it, so `set -o pipefail` passed a script that fails there.
+The model is as it was, and `long_stream_kills_a_writer_that_is_too_far_ahead` in [flow.c](../guest/tests/flow.c) holds a pipe to its size. [The patch](experiments/pipelines/wide-pipes.patch) has the code. The figures above are with it.
+
+| s and thousands of messages; 32 kernels on 3 cores, two runs | qemu-user | wide | batches within 64 KiB | neither, as now |
+|---|--:|--:|--:|--:|
+| `3 4096 20 32` | 0.21 | 1.24, 1.54; 1.1 | 2.50, 1.71; 8.8, 6.4 | 1.26, 1.72; 4.3, 8.9 |
+| `3 4096 100 16` | 0.45 | 0.90, 1.02; 0.9 | 1.51, 1.42; 4.5 | 1.26, 1.32; 4.5 |
+| `3 65536 100 16` | 0.45 | 0.95, 1.21; 0.6 | 1.04, 1.13; 1.1 | 1.24, 1.16; 1.1 |
+| `12 4096 1 16` | 0.18 | 1.74, 2.33; 4.4 | 2.32, 2.45; 16 | 2.10, 2.31; 16 |
+
+Batches that keep to the size are exact, and saved no message, so they went too. One more exact design was only reasoned: let the writer run ahead, and hold back all else that it does until its reader has caught up.
+But it must then be undone if the reader closes, with its stores and whatever it has read meanwhile. That is a rollback of a guest, which the chip has nowhere else.
+
 ## What lost
 | tried | result |
 |---|---|

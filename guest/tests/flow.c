@@ -127,7 +127,7 @@ CASE(small_pieces_arrive_in_order) { flow(3000, 4096); }
 CASE(small_pieces_reach_a_reader_with_threads) { threaded = 1, flow(3000, 4096); }
 CASE(large_writes_are_read_in_small_pieces) { flow(60000, 5000); }
 
-/* By now a chip has widened a pipe, and sends its bytes in batches. */
+/* However much a pipe has carried, it holds no more than its size. */
 enum { LONG = 1200000 };
 
 /* These are put and take with no loop over the bytes. */
@@ -170,15 +170,6 @@ CASE(long_stream_of_small_pieces_ends) { AFTER_LONG(4096, 4096, pour(5); close(e
 CASE(long_stream_of_large_pieces_reaches_threads) { threaded = 1; AFTER_LONG(60000, 5000) }
 CASE(long_stream_is_read_in_large_pieces) { AFTER_LONG(3000, MOST, pour(PIECE); pour(5); CHECK_EQ(take_afar(MOST), PIECE + 5)) }
 
-CASE(long_stream_reaches_its_full_width) {
-    make_pattern();
-    make_ends(0);
-    pid_t reader = CHILD(1, close(ends[1]); while (drain(PIECE)); CHECK_EQ(taken, 1500 * PIECE));
-    for (int n = 0; n < 1500; n++) pour(PIECE);
-    close(ends[1]);
-    EXITS(reader, 0);
-}
-
 CASE(long_stream_does_not_wait_for_a_busy_writer) {
     AFTER_LONG(4096, 4096, for (int turn = 0; turn < 3; turn++) {
         order(PIECE), pour(7);
@@ -209,6 +200,20 @@ CASE(long_stream_keeps_to_a_size_that_has_been_asked_for) {
         CHECK_EQ(waitpid(writer, NULL, WNOHANG), 0);
         take_afar(PIECE);
         EXITS(writer, 0))
+}
+
+/* As in `writer | head -c`: the reader leaves a byte more than the pipe can hold, however late it goes. */
+CASE(long_stream_kills_a_writer_that_is_too_far_ahead) {
+    make_pattern();
+    make_ends(0);
+    pid_t writer = CHILD(0, close(ends[0]); while (written < 1500 * PIECE) pour(PIECE); pour(1));
+    close(ends[1]);
+    on_cpu(1);
+    while (taken < 1500 * PIECE - MOST) CHECK(drain(PIECE));
+    while (unread() < MOST) usleep(1000);
+    usleep(20000);
+    close(ends[0]);
+    DIES(writer, SIGPIPE);
 }
 
 /* A full socket is not writable again until much of it has been read. */

@@ -29,7 +29,6 @@ const (
 	StreamLoans                  // caps/readahead.go: a stream's bytes are lent to its reader
 	ReplyLoans                   // caps/reply.go: a reply is lent to the kernel that has just asked
 	Advances                     // caps/advance.go: a long stream is sent ahead of its reader
-	WidePipes                    // ipc/wide.go: a pipe that has carried much between kernels takes more, and goes in batches
 	Lodging                      // caps/lodge.go: a file goes to the kernel that uses it most
 	FilesFollow                  // caps/follow.go: a file that one thread uses goes where that does
 	RoamingEpolls                // poll/roaming.go: a new epoll may move
@@ -105,7 +104,6 @@ var names = [count]string{
 	StreamLoans:      "stream-loans",
 	ReplyLoans:       "reply-loans",
 	Advances:         "advances",
-	WidePipes:        "wide-pipes",
 	Lodging:          "lodging",
 	FilesFollow:      "files-follow",
 	RoamingEpolls:    "roaming-epolls",

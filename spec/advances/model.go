@@ -3,7 +3,6 @@
 // The keeper has a stream of numbered bytes with room for three, and a thread that writes a byte at a time, with or without
 // blocking, reads, and counts what is unread. Another kernel reads one byte or two, and may hold a byte of an advance that it then stores or puts back. The keeper may begin an advance, or add to
 // it, at any time, and the reader may report at any time. Messages keep their order on each link.
-// The stream is long (batch.go, ipc/wide.go): a write that may block has room for a fourth byte, and a read from afar may wait for a batch of two.
 //
 // Safety: each byte is read once and in order, a read gets all that was written and that it has room for, the stream never
 // holds too much, and a count or a refusal is right. Progress: a call waits for ever only if it would on one kernel.
@@ -28,15 +27,10 @@ const (
 	NeverReport
 	// EndWhileHeld answers a recall while a byte is held.
 	EndWhileHeld
-	// GatherForEver has a read wait for its batch with no limit.
-	GatherForEver
-	// WideForAll gives the extra room to a write that must not block.
-	WideForAll
 )
 
 const (
 	room         = 3
-	width, batch = 4, 2
 	calls        = 9
 	mostAdvances = 3
 )
@@ -79,7 +73,6 @@ type state struct {
 	serving             uint8 // the size of the reader's read
 	front, sent         uint8
 	advancing, recalled bool
-	gathering           bool
 }
 
 // Check visits every state of a variant.
@@ -88,7 +81,7 @@ func Check(v Variant) search.Result {
 }
 
 func (s *state) violation() string {
-	if s.wrong || s.written-s.taken > width {
+	if s.wrong || s.written-s.taken > room {
 		return "a call has an answer that no stream would give"
 	}
 	return ""
@@ -98,7 +91,7 @@ func (v Variant) next(x *search.Stepper[state]) {
 	v.nextOfKeeper(x)
 	v.nextOfReader(x)
 	from := &x.From
-	if full := from.own == write && from.written-from.taken >= room; x.Steps == 0 && (from.own != none && !full || from.reading) {
+	if full := from.own == write && from.written-from.taken == room; x.Steps == 0 && (from.own != none && !full || from.reading) {
 		x.Stuck("a call never returns")
 	}
 }
@@ -115,13 +108,10 @@ func (v Variant) nextOfKeeper(x *search.Stepper[state]) {
 			x.Emit(search.Step{Format: "the keeper serves its own thread"}, "")
 		}
 	}
-	if from.gathering && v != GatherForEver {
-		x.Try(search.Step{Format: "the keeper rests, or the time for a batch is over"}, func(s *state) { s.gathering = false })
-	}
 	if s := x.Begin(); s.serving != 0 {
-		if s.settled() && (!s.gathering || s.written-s.front >= batch) {
+		if s.settled() {
 			s.readAtKeeper(s.serving)
-			s.serving, s.gathering = 0, false
+			s.serving = 0
 			search.Push(s.down[:], message{kind: answer})
 		}
 		if *s != *from {
@@ -223,7 +213,7 @@ func (v Variant) hear(s *state, m message) {
 
 func (s *state) receive(m message) {
 	if m.kind == read {
-		s.serving, s.gathering = m.size, true
+		s.serving = m.size
 		return
 	}
 	if s.front, s.sent = s.front+m.size, s.sent-m.size; m.kind == end {
@@ -250,11 +240,8 @@ func (s *state) readAtKeeper(size uint8) {
 func (v Variant) serveOwn(s *state) {
 	heedless := s.own == tryWrite && v == RefuseUnsettled || s.own == read && v == ReadUnsettled
 	switch {
-	case s.own == write && s.written-s.front < width:
+	case (s.own == write || s.own == tryWrite) && s.written-s.front < room:
 		s.written++
-	case s.own == tryWrite && (s.written-s.front < room || s.written-s.front < width && v == WideForAll):
-		s.written++
-		s.wrong = s.wrong || s.written-s.taken > room
 	case s.own == write, !heedless && !s.settled():
 		return
 	case s.own == read:

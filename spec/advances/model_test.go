@@ -12,7 +12,6 @@ func TestWrongVariantsFail(t *testing.T) {
 	for name, variant := range map[string]Variant{
 		"read short": ReadShort, "refuse unsettled": RefuseUnsettled, "read unsettled": ReadUnsettled,
 		"keep late bytes": KeepLateBytes, "never report": NeverReport, "end while held": EndWhileHeld,
-		"gather for ever": GatherForEver, "wide for all": WideForAll,
 	} {
 		t.Run(name, func(t *testing.T) { searchtest.Fails(t, Check(variant)) })
 	}

@@ -23,7 +23,7 @@ func init() {
 const (
 	// An advance begins when so many reads running have each left enough for another. The number doubles with each recall.
 	leastLeftovers = 2
-	// leastBatch is worth a message. The reader reports after mostUnreported, or when it has not read for reportPause. All three grow with a long stream's batches.
+	// leastBatch is worth a message. The reader reports after mostUnreported, or when it has not read for reportPause.
 	leastBatch     = 24 << 10
 	mostUnreported = 32 << 10
 	reportPause    = 2 * node.Millisecond
@@ -79,8 +79,8 @@ func beginAdvance(t *node.Task, c Cap) {
 	if r.out.leftovers++; r.out.leftovers < leastLeftovers<<r.out.doublings || d.object.party.due() || !n.Switches.Use(tuning.Advances) {
 		return
 	}
-	r.out.open, part.Of(n).lenders[r.reader] = true, flow
-	r.sendAhead(n, front[:r.worthSending(front)], true)
+	r.out.open, r.out.sent, part.Of(n).lenders[r.reader] = true, min(len(front), MaxTransfer), flow
+	n.Tell(r.kernel, advanced{r.reader, front[:r.out.sent], true})
 }
 
 // extendAdvance sends what has been written since, if that is enough.
@@ -89,14 +89,10 @@ func (r *ReadAhead) extendAdvance(n *node.Node) {
 		return
 	}
 	front := part.Of(n).lenders[r.reader].(Flow).Front()
-	if end := r.worthSending(front); end >= r.out.sent+r.batch() {
-		r.sendAhead(n, front[:end], false)
+	if end := min(len(front), MaxTransfer); end >= r.out.sent+leastBatch {
+		n.Tell(r.kernel, advanced{reader: r.reader, bytes: front[r.out.sent:end]})
+		r.out.sent = end
 	}
-}
-
-func (r *ReadAhead) sendAhead(n *node.Node, front []byte, first bool) {
-	n.Tell(r.kernel, advanced{r.reader, front[r.out.sent:], r.batch(), first})
-	r.out.sent, r.batching.due = len(front), n.Now()+gatherTime
 }
 
 // readOfAdvance tells the keeper how many more bytes have been read, and whether the rest has been dropped.
@@ -131,7 +127,6 @@ type inflow struct {
 	keeper     node.ID
 	bytes      []byte
 	unreported int
-	reportAt   int // so many
 	lastRead   int64
 	reporting  bool // it has a reporter
 	bill       Bill
@@ -145,7 +140,6 @@ type inflow struct {
 type advanced struct {
 	reader Cap
 	bytes  []byte
-	batch  int
 	first  bool
 }
 
@@ -158,7 +152,6 @@ func (a advanced) Deliver(n *node.Node, from node.ID) {
 	if in == nil || in.keeper != from {
 		return
 	}
-	in.reportAt = max(a.batch, mostUnreported)
 	if in.bytes = append(in.bytes, a.bytes...); !in.bill.Cover(n, len(in.bytes)) {
 		in.end(n)
 	}
@@ -185,7 +178,7 @@ func (in *inflow) take(t *node.Task, read *Read) (data []byte) {
 
 func (in *inflow) consume(n *node.Node, count int) {
 	in.bytes = in.bytes[count:]
-	if in.unreported, in.lastRead = in.unreported+count, n.Now(); in.unreported >= in.reportAt {
+	if in.unreported, in.lastRead = in.unreported+count, n.Now(); in.unreported >= mostUnreported {
 		in.report(n, false)
 	} else if !in.reporting {
 		in.reporting = true
@@ -228,7 +221,7 @@ type reporter struct{ in *inflow }
 
 func (r *reporter) Serve(t *node.Task) (any, error) {
 	in := r.in
-	if due := in.lastRead + reportPause*int64(in.reportAt/mostUnreported); in.unreported > 0 && t.Node.Now() < due {
+	if due := in.lastRead + reportPause; in.unreported > 0 && t.Node.Now() < due {
 		return nil, t.WakeAt(due)
 	}
 	if in.reporting = false; in.unreported > 0 {

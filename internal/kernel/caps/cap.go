@@ -154,7 +154,6 @@ type state struct {
 	inflows      map[Cap]*inflow      // likewise: see advance.go
 	guards       map[node.Name]*Guard // of calls that are made here
 	questions    questions            // see reply.go
-	rests        rests                // see batch.go
 	curiosity    int                  // see revoked.go
 	extraSlots   int                  // see quota.go
 	reserved     int                  // likewise

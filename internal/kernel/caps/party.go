@@ -142,8 +142,6 @@ func (d *Description) NoteUse(n *node.Node, by node.ID, use Use) {
 	p := d.object.party
 	if d.Cap.Rights.Has(MayMap) {
 		use = Polling
-	} else if use == Pouring && d.isLongStream() {
-		use = Writing // it then waits for no answer
 	}
 	if by == n.ID && (p.user == 0 || p.user == n.Thread) {
 		p.user = n.Thread

@@ -51,7 +51,6 @@ type ReadAhead struct {
 
 	lent     int // bytes
 	out      outflow
-	batching batching
 	recalled bool
 	waiters  node.Queue
 }
@@ -132,7 +131,7 @@ func (r *ReadAhead) Wrote(n *node.Node, wasEmpty bool) {
 		}
 		r.lend(n)
 	}
-	r.answered, r.polled, r.batching.rests = false, false, part.Of(n).rests.count
+	r.answered, r.polled = false, false
 	r.extendAdvance(n)
 }
 
@@ -306,3 +305,16 @@ type returnLoan struct {
 }
 
 func (r returnLoan) Deliver(n *node.Node, _ node.ID) { endLoan(n, r.reader, r.size) }
+
+// IsLocalStream reports whether a capability opens a stream that is kept here, and is not known to be read elsewhere.
+func IsLocalStream(n *node.Node, c Cap) bool {
+	if c.Where(n) != n.ID {
+		return false
+	}
+	d, err := Find(n, c)
+	if err != nil {
+		return false
+	}
+	stream, ok := d.File().(Stream)
+	return ok && stream.ReadAhead().reader == Cap{}
+}

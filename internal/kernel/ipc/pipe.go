@@ -32,8 +32,6 @@ type pipe struct {
 	locks    fs.StreamLocks
 
 	readers, writers side
-	// sizeKnown says that a guest has asked for the size, or set it, or a limit on it.
-	sizeKnown bool
 
 	// packets are the stretches of data that were written with O_DIRECT. A read stops at the end of one, and
 	// drops what it has no room for.
@@ -68,7 +66,7 @@ type pipeEnd struct {
 // NewPipe makes a pipe on n, and returns its two ends. Kernel code uses an end that it keeps through
 // caps.DoCap, with caps.Read and caps.Write.
 func NewPipe(n *node.Node, flags uint32, owner cred.Owner, most uint64) (read, write caps.Ticket) {
-	p := &pipe{stat: NewStat(n, pipeDevice, abi.S_IFIFO|0o600, owner), size: int(min(defaultPipeSize, most)), sizeKnown: most < MaxPipeSize}
+	p := &pipe{stat: NewStat(n, pipeDevice, abi.S_IFIFO|0o600, owner), size: int(min(defaultPipeSize, most))}
 	path := "pipe:[" + strconv.FormatUint(p.stat.Ino, 10) + "]"
 	read = caps.NewRoot(n, p.open(true, false), flags&^abi.O_DIRECT|abi.O_RDONLY, path)
 	write = caps.NewRoot(n, p.open(false, true), flags|abi.O_WRONLY, path)
@@ -101,11 +99,7 @@ func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) (data []byte, _ err
 	if some, err := e.Await(t, c); !some {
 		return nil, err
 	}
-	p := e.pipe
-	if p.writers.open > 0 && !c.Nonblocking() && p.ahead.Gather(t, p.data.Len(), size) != nil {
-		return nil, p.activity.waiters.Wait(t)
-	}
-	if len(p.packets) > 0 {
+	if p := e.pipe; len(p.packets) > 0 {
 		data = p.takePackets(t.Node, size, c.Caller.PID != 0)
 	} else {
 		data = p.data.Take(t.Node, size)
@@ -242,15 +236,13 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		return 0, abi.EPIPE
 	}
 	isPacket := c.Flags&abi.O_DIRECT != 0 && !c.Spliced
-	p.widen(t)
-	room := p.roomFor(c, isPacket)
-	if err := p.ahead.AwaitRoom(t, len(data) <= room && c.Packets == nil, !c.Nonblocking()); err != nil {
+	if err := p.ahead.AwaitRoom(t, len(data) <= p.room() && c.Packets == nil, !c.Nonblocking()); err != nil {
 		return 0, err
 	}
 	if isPacket {
 		data = data[:min(len(data), abi.PIPE_BUF)]
 	}
-	count := min(len(data), room)
+	count := min(len(data), p.room())
 	if count <= 0 || count < len(data) && len(data) <= abi.PIPE_BUF || c.Packets != nil && !p.writable() {
 		p.activity.NoteRoom(false)
 		return 0, p.activity.Wait(t, c.Nonblocking())
@@ -300,7 +292,7 @@ func (e *pipeEnd) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 // Inode implements fs.Unnamed.
 func (e *pipeEnd) Inode() *abi.Stat { return &e.pipe.stat }
 
-func (e *pipeEnd) Unread() (int, error) { return min(e.pipe.unread(), e.pipe.size), nil }
+func (e *pipeEnd) Unread() (int, error) { return e.pipe.unread(), nil }
 
 func (e *pipeEnd) Poll(t *node.Task) caps.Readiness {
 	return pipeSide{e.pipe, e.reads, e.writes, e.pastWriters}.Poll(t)
@@ -407,14 +399,12 @@ func (s PipeSize) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EINVAL
 	case size > p.size && uint64(size) > s.Most:
 		return nil, abi.EPERM
-	case size < p.size-max(p.room(), 0):
+	case size < p.size-p.room():
 		return nil, abi.EBUSY
 	default:
 		p.size = size
 		p.activity.Departed()
 	}
-	p.sizeKnown = true
-	p.ahead.SetWidth(0)
 	return p.size, nil
 }
 

@@ -52,7 +52,7 @@ func (e *pipeEnd) Leave(n *node.Node) {
 	p := e.pipe
 	p.data.Leave(n)
 	p.activity.Wake()
-	p.ahead.Leave()
+	p.ahead = caps.ReadAhead{}
 }
 
 func (e *pipeEnd) Arrive(n *node.Node, _ caps.Cap) bool { return e.pipe.data.Arrive(n) }
