@@ -77,7 +77,7 @@ A round of features had added 39 KB, and three rounds of "leave each page no lon
 | Delete the rare limits | Refused: they hold, and whoever meets one needs it |
 | Divide by reader | Chosen. docs/ keeps what a user does and meets. Mechanisms, their bounds and how they are checked go to a README.md beside their code, word for word, and the user's page keeps a sentence and a link |
 
-So the manual is shorter, and the project's prose is not: about 59 KB moved, and 6 KB of summaries were written.
+So the manual is shorter, and the project's prose is not: about 64 KB moved, and 11 KB of summaries were written.
 
 | from | to |
 |---|---|

@@ -112,9 +112,6 @@ func Open(dir string) (Store, error) {
 		return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 	}
 	_ = os.Chmod(Store(dir).path("users"), partMode) // it is a lock
-	if _, err := os.Lstat(Store(dir).path("users", claimsLink)); err != nil {
-		_ = os.Symlink("../claims/.", Store(dir).path("users", claimsLink)) // where it cannot be made, nothing can be pruned
-	}
 	_ = Store(dir).lock(unix.LOCK_SH) // where it cannot be had, Prune cannot have its own
 	return Store(dir), nil
 }

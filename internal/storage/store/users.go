@@ -99,7 +99,7 @@ func (s Store) Users() []string {
 	return dirs
 }
 
-// claimsLink passes for a chip with earlier releases, so that they prune nothing. They know of no claims.
+// claimsLink is in the stores that 0.2.0 and 0.3.0 have used. It stands for no chip.
 const claimsLink = "later-releases"
 
 // A userLink is what users/ has at a name. A witness has no target.
