@@ -5,7 +5,11 @@
 // what passes through it.
 package fabric
 
-import "rookery/internal/control/chip/config"
+import (
+	"sync"
+
+	"rookery/internal/control/chip/config"
+)
 
 // Flit is the bytes that every message is a whole number of.
 const Flit = 64
@@ -19,21 +23,26 @@ type Network struct {
 	// Messages and Bytes count all that has been sent, and ForReplicas those of the Messages that only replication needs.
 	Messages, ForReplicas, Bytes uint64
 
-	shape         string
-	width, height int
-	hop, perByte  float64
-	replicas      int
-	ends          []end      // by core
-	links         []calendar // by place on the grid, and then by direction
+	*layout
+	// calendars has those of the cores, and then those of the links, by place on the grid and then by direction.
+	calendars []calendar
 	// idle has the network act as if it were empty, and forget what it is given.
 	idle bool
 }
 
-// An end is a core's part in messages.
-type end struct {
-	send, receive float64
-	calendar
+// A layout is what messages do not change. Networks that are used side by side may share one.
+type layout struct {
+	shape         string
+	width, height int
+	hop, perByte  float64
+	replicas      int
+	// These are by core.
+	ends       []end
+	broadcasts []func() *broadcast
 }
+
+// An end is what a message takes from a core.
+type end struct{ send, receive float64 }
 
 // The directions. On a crossbar, a core's link towards it counts as east, and its link from it as west.
 const (
@@ -47,14 +56,19 @@ const (
 // New returns the empty network of a chip that has a fabric.
 func New(d config.Description) *Network {
 	f := d.Fabric
-	n := &Network{shape: f.Topology.Shape, hop: float64(f.Hop), perByte: 1e9 / float64(f.Link), replicas: d.ModelOS().Replicas}
-	n.width, n.height = f.Topology.Sides(d.Kernels())
-	n.links = make([]calendar, n.width*n.height*directions)
+	l := &layout{shape: f.Topology.Shape, hop: float64(f.Hop), perByte: 1e9 / float64(f.Link), replicas: d.ModelOS().Replicas}
+	l.width, l.height = f.Topology.Sides(d.Kernels())
 	for id := range d.Kernels() {
 		cycle := 1e9 / float64(d.Core(id).Clock)
-		n.ends = append(n.ends, end{send: float64(f.SendCycles) * cycle, receive: float64(f.ReceiveCycles) * cycle})
+		l.ends = append(l.ends, end{send: float64(f.SendCycles) * cycle, receive: float64(f.ReceiveCycles) * cycle})
+		l.broadcasts = append(l.broadcasts, sync.OnceValue(func() *broadcast { return l.Empty().rehearse(id) }))
 	}
-	return n
+	return l.Empty()
+}
+
+// Empty returns another network of the same chip, on which nothing has been sent.
+func (l *layout) Empty() *Network {
+	return &Network{layout: l, calendars: make([]calendar, len(l.ends)+l.width*l.height*directions)}
 }
 
 // A Message is so many alike, which go together. Each has so many Bytes.
@@ -128,7 +142,7 @@ func (n *Network) handle(core int, at, length float64) (end float64) {
 	if !n.idle && n.Interrupts != nil {
 		n.Interrupts(core, length)
 	}
-	_, end = n.book(&n.ends[core].calendar, at, length)
+	_, end = n.book(&n.calendars[core], at, length)
 	return end
 }
 
@@ -140,7 +154,7 @@ func (n *Network) carry(m Message, at float64) (sent, arrived float64) {
 	sent = n.handle(m.From, at, float64(m.Count)*n.ends[m.From].send)
 	head, tail, length := sent, sent, float64(m.Count*m.Bytes)*n.perByte
 	cross := func(place, direction int) {
-		start, end := n.book(&n.links[place*directions+direction], head, length)
+		start, end := n.book(&n.calendars[len(n.ends)+place*directions+direction], head, length)
 		head, tail = start+n.hop, max(tail, end)+n.hop
 	}
 	if n.shape == config.Crossbar {
@@ -197,7 +211,7 @@ type Link struct{ From, To int }
 
 // Use calls link for each that has been used, and core for each core, with the time for which it was taken.
 func (n *Network) Use(link func(Link, float64), core func(int, float64)) {
-	for i, c := range n.links {
+	for i, c := range n.calendars[len(n.ends):] {
 		switch place, direction := i/directions, i%directions; {
 		case c.busy == 0:
 		case n.shape != config.Crossbar:
@@ -208,7 +222,7 @@ func (n *Network) Use(link func(Link, float64), core func(int, float64)) {
 			link(Link{Switch, place}, c.busy)
 		}
 	}
-	for id, e := range n.ends {
-		core(id, e.busy)
+	for id := range n.ends {
+		core(id, n.calendars[id].busy)
 	}
 }

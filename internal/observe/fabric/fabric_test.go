@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"rookery/internal/control/chip/config"
@@ -58,6 +59,48 @@ func TestReplicasAddHopsAndMessages(t *testing.T) {
 		n := network(t, "crossbar", replicas)
 		if _, got := n.Send(Message{From: 0, To: 9}, 0); got != want || n.Messages != uint64(replicas) || n.ForReplicas != uint64(replicas-1) {
 			t.Errorf("with %d replicas it takes %v and %d messages, and not %v", replicas, got, n.Messages, want)
+		}
+	}
+}
+
+// Each core asks all others again and again, with a pause between. The reference sends each message by itself.
+// Alone they are equal. Where they meet on slow links, they are as far apart as docs/fabric.md says.
+func TestBroadcastsTakeAsLongAsTheirMessages(t *testing.T) {
+	const cores, rounds = 16, 50
+	oneByOne := func(n *Network, asker int, at float64) float64 {
+		var others []int
+		for i := 1; i < cores; i++ {
+			others = append(others, (asker+i)%cores)
+		}
+		return n.AskEach(asker, others, at)
+	}
+	storm := func(n *Network, askers int, pause float64, ask func(*Network, int, float64) float64) (end float64, busy []float64) {
+		due, left := make([]float64, askers), slices.Repeat([]int{rounds}, askers)
+		for range askers * rounds {
+			id := slices.Index(due, slices.Min(due))
+			n.Now = due[id]
+			answered := ask(n, id, n.Now)
+			end, due[id], left[id] = max(end, answered), answered+pause, left[id]-1
+			if left[id] == 0 {
+				due[id] = math.Inf(1)
+			}
+		}
+		n.Use(func(_ Link, time float64) { busy = append(busy, time) }, func(_ int, time float64) { busy = append(busy, time) })
+		return end, append(busy, float64(n.Messages), float64(n.ForReplicas), float64(n.Bytes))
+	}
+	for _, topology := range []string{"mesh", "torus", "ring", "crossbar"} {
+		for _, replicas := range []int{1, 3} {
+			for _, c := range []struct {
+				askers           int
+				pause, tolerance float64
+			}{{1, 5000, 0}, {4, 0, 0.2}, {cores, 0, 0.2}, {cores, 5000, 0.2}} {
+				n := network(t, topology, replicas)
+				want, wantBusy := storm(n.Empty(), c.askers, c.pause, oneByOne)
+				got, busy := storm(n, c.askers, c.pause, (*Network).AskAll)
+				if math.Abs(got/want-1) > c.tolerance || !slices.Equal(busy, wantBusy) {
+					t.Errorf("%+v on a %s with %d replicas end at %v, and not at %v, and use %v for %v", c, topology, replicas, got, want, busy, wantBusy)
+				}
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/control/chip/config"
+	"rookery/internal/observe/fabric"
 	"rookery/internal/parallel"
 )
 
@@ -123,6 +124,8 @@ type stage struct {
 	usage *usage
 	timer *timer
 	ends  []ending
+	// fabric is nil if the chip has none. Each playing has an empty copy.
+	fabric *fabric.Network
 }
 
 // An ending is when a playing's last step ended, and when each core last ran.
@@ -133,7 +136,11 @@ type ending struct {
 }
 
 func newStage(d config.Description, u *usage, t *timer) *stage {
-	return &stage{chip: d, usage: u, timer: t, ends: make([]ending, len(playings))}
+	s := &stage{chip: d, usage: u, timer: t, ends: make([]ending, len(playings))}
+	if d.HasFabric() {
+		s.fabric = fabric.New(d)
+	}
+	return s
 }
 
 // alike returns the first of the playings that differs from how only in doubts that no step has had.

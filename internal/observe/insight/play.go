@@ -7,7 +7,6 @@ import (
 
 	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/observe/fabric"
 )
 
 // placement says who chooses the core of a thread that is not pinned.
@@ -111,8 +110,8 @@ func (s *stage) play(part *part, playing int) *player {
 	usual := tempoOf(s.timer.all)
 	instruction := func(id int) float64 { return p.cores[id].cycle * usual.at(p.cores[id].pace) }
 	slices.SortStableFunc(p.fastest, func(a, b int) int { return cmp.Compare(instruction(a), instruction(b)) })
-	if s.chip.HasFabric() {
-		p.connect(fabric.New(s.chip))
+	if s.fabric != nil {
+		p.connect(s.fabric.Empty())
 	}
 	for id, busyUntil := range before.cores {
 		p.cores[id].runs = &actor{core: id}

@@ -1,7 +1,6 @@
 package insight
 
 import (
-	"iter"
 	"slices"
 
 	"rookery/internal/kernel/event"
@@ -48,13 +47,10 @@ func (p *player) exchange(a *actor, s *step) (end float64) {
 	end = t.replay(x, here)
 	switch {
 	case x.asksAll:
-		end = t.askEach(here, end, func(yield func(int) bool) {
-			for i := 1; i < len(p.cores) && yield((here+i)%len(p.cores)); i++ {
-			}
-		})
+		end = t.AskAll(here, end)
 	case x.sharers > 0 && p.placement == byModel:
 		others := slices.DeleteFunc(slices.Clone(t.seats[a.company]), func(id int) bool { return id == here })
-		end = t.askEach(here, end, slices.Values(others[max(0, len(others)-x.sharers):]))
+		end = t.AskEach(here, others[max(0, len(others)-x.sharers):], end)
 	case x.pages > 0:
 		holder := x.peer
 		if holder == noCore || holder == here {
@@ -106,21 +102,6 @@ func (t *traffic) replay(x *exchange, here int) (end float64) {
 	return max(end, t.heard[here])
 }
 
-// askEach sends a short message to each of some cores, and returns when all have answered.
-func (t *traffic) askEach(here int, at float64, cores iter.Seq[int]) (end float64) {
-	end = at
-	for id := range cores {
-		_, asked := t.Send(fabric.Message{From: here, To: id}, at)
-		t.stage = append(t.stage, arrival{id, asked})
-	}
-	for _, a := range t.stage {
-		_, answered := t.Send(fabric.Message{From: a.core, To: here}, a.at)
-		end = max(end, answered)
-	}
-	t.stage = t.stage[:0]
-	return end
-}
-
 // fetch has a core ask another for some pages, spread over a length of time. It returns when that is over and all have come.
 func (t *traffic) fetch(here, holder int, pages, start, length float64) (end float64) {
 	const mostBatches = 16
@@ -140,7 +121,10 @@ func (t *traffic) fetch(here, holder int, pages, start, length float64) (end flo
 // seat notes that a company's thread runs on a core.
 func (t *traffic) seat(c *company, core int) {
 	if seats := t.seats[c]; c.several() && (len(seats) == 0 || seats[len(seats)-1] != core) {
-		t.seats[c] = append(slices.DeleteFunc(seats, func(id int) bool { return id == core }), core)
+		if i := slices.Index(seats, core); i >= 0 {
+			seats = slices.Delete(seats, i, i+1)
+		}
+		t.seats[c] = append(seats, core)
 	}
 }
 
