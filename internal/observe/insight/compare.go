@@ -38,7 +38,7 @@ func WriteComparison(w io.Writer, a, b *Report) error {
 	time := func(s float64) string { return seconds(s).String() }
 	identify := matchFunctions(a, b)
 	return writeTables(w, append([]*table{
-		t, a.age("the first"), b.age("the second"), a.doubts("the first"), b.doubts("the second"),
+		t, a.doubts("the first"), b.doubts("the second"),
 		changes("Time on cores, by program", "program", time, a.programTimes(), b.programTimes()),
 		changes("Instructions, by type of core"+asPlaced, "type", instructions, a.typeCounts(), b.typeCounts()),
 		changes("Instructions, by class", "class", instructions, a.counts(a.Classes, byName), b.counts(b.Classes, byName)),
@@ -58,16 +58,6 @@ func failures(a, b *Report) *table {
 	return t
 }
 
-// age warns of a report that release 0.1.0 wrote.
-func (r *Report) age(which string) *table {
-	t := &table{title: "Release 0.1.0 wrote " + which + " report"}
-	if !r.Exact {
-		t.add("~", "marks an estimate from samples. A change is listed only if sampling cannot explain it")
-		t.add("times", "leave out the kernels' work, and most waits for shared pages. Those by program follow its run's placement")
-	}
-	return t
-}
-
 func ratio(first, second float64) string {
 	if first <= 0 || math.IsNaN(second/first) {
 		return ""
@@ -80,8 +70,6 @@ type column struct {
 	values map[Share]float64
 	// unlisted is the most that a missing value can be.
 	unlisted float64
-	// sampleWeight is about the most instructions that one sample stood for, or zero if the values are exact.
-	sampleWeight float64
 	// missed is how many instructions the report could not place. Any value may lack them.
 	missed float64
 	// noise is by how much any value may differ between runs of one job.
@@ -95,13 +83,10 @@ func (c column) bounds(name Share) (least, most float64) {
 	if !listed {
 		most = c.unlisted
 	}
-	// The number of samples is about Poisson. The second term is for what got few, or none.
-	const deviations = 4
-	margin := c.noise + deviations*math.Sqrt(most*c.sampleWeight)
-	return max(least-margin, 0), most + margin + deviations*deviations*c.sampleWeight + c.missed
+	return max(least-c.noise, 0), most + c.noise + c.missed
 }
 
-func (c column) isRough() bool { return c.sampleWeight > 0 || c.missed > 0 }
+func (c column) isRough() bool { return c.missed > 0 }
 
 // cell writes a value, with a mark if it is not exact.
 func (c column) cell(name Share, format func(float64) string) string {
@@ -157,11 +142,8 @@ func changes(title, heading string, format func(float64) string, first, second c
 func byName(s Share) Share { return Share{Name: s.Name} }
 
 // matchFunctions returns what makes a function the same in two reports. Two builds of a program may well have different
-// names, so the file counts only for a function that one report has in several. Release 0.1.0 kept no symbols.
+// names, so the file counts only for a function that one report has in several.
 func matchFunctions(a, b *Report) (identify func(Share) Share) {
-	if !a.Exact || !b.Exact {
-		return byName
-	}
 	symbolOf := func(s Share) Share { return Share{Name: s.Name, Symbol: s.Symbol} }
 	var files [2]namesakes[Share, string]
 	var sourced [2]map[Share]bool
@@ -186,30 +168,18 @@ func matchFunctions(a, b *Report) (identify func(Share) Share) {
 	}
 }
 
-// Release 0.1.0 sampled a thread at gaps of a part of its life so far, within bounds, and listed only so many functions and programs.
-const (
-	gapsInLife, leastGap, mostGap     = 64, 1 << 10, 1 << 19
-	sampledFunctions, sampledPrograms = 500, 15
-)
-
 func (r *Report) counts(list []Share, identify func(Share) Share) column {
 	c := column{values: map[Share]float64{}}
 	for _, s := range list {
 		c.values[identify(s)] += float64(s.Instructions)
 	}
 	c.missed = c.values[Share{Name: notReceived}]
-	if !r.Exact {
-		c.sampleWeight = float64(min(max(r.Counters.Instructions/gapsInLife, leastGap), mostGap))
-	}
 	return c
 }
 
 func (r *Report) functionCounts(identify func(Share) Share) column {
 	c := r.counts(r.Functions, identify)
 	c.unlisted = float64(r.UnlistedFunction)
-	if !r.Exact && len(r.Functions) == sampledFunctions {
-		c.unlisted = float64(r.Functions[sampledFunctions-1].Instructions)
-	}
 	return c
 }
 
@@ -218,9 +188,6 @@ func (r *Report) programTimes() column {
 	for _, p := range r.Programs {
 		c.values[Share{Name: p.Name}] = p.Seconds
 		c.noise += p.Seconds / 1000 // placement moves some faults
-	}
-	if !r.Exact && len(r.Programs) == sampledPrograms {
-		c.unlisted = r.Programs[sampledPrograms-1].Seconds
 	}
 	return c
 }

@@ -58,5 +58,8 @@ func ParseReport(text []byte) (r Report, err error) {
 	if json.Unmarshal(text, &r) != nil || len(r.Cores) == 0 {
 		return r, errors.New("it is not a report: make one with --report FILE.html or FILE.json")
 	}
+	if r.Costs == nil {
+		return r, errors.New("it is a report of release 0.1.0, whose figures were sampled: make it anew with --report")
+	}
 	return r, nil
 }

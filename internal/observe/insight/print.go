@@ -3,7 +3,6 @@ package insight
 import (
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -85,23 +84,16 @@ func (r *Report) figures() []figure {
 	for _, u := range r.Types {
 		used += u.Used
 	}
-	// Release 0.1.0 had no costs.
-	modelled := func(name string, value float64) figure {
-		if r.Costs == nil {
-			return figure{name, math.NaN(), "not modelled"}
-		}
-		return figure{name, value, seconds(value)}
-	}
+	time := func(name string, value float64) figure { return figure{name, value, seconds(value)} }
 	return append([]figure{
 		{"modelled time", r.ModelledSeconds, r.modelledTime()},
-		modelled("  kernels' work, all threads", r.KernelSeconds), modelled("  waits for pages, all threads", r.PageSeconds),
-		{"as this run placed threads", r.AsRunSeconds, seconds(r.AsRunSeconds)},
-		{"latency of a message", r.LatencySeconds, seconds(r.LatencySeconds)},
+		time("  kernels' work, all threads", r.KernelSeconds), time("  waits for pages, all threads", r.PageSeconds),
+		time("as this run placed threads", r.AsRunSeconds), time("latency of a message", r.LatencySeconds),
 		count("cores", uint64(len(r.Cores))), count("cores used in this run", uint64(used)),
 		count("instructions", c.Instructions), count("state changes", c.StateChanges),
 		count("of them across kernels", c.CrossKernelChanges), count("migrations", c.Migrations),
 		count("page transfers, whole chip", c.PageTransfers), count("messages, whole chip", c.Messages),
-		{"time on the host", r.WallSeconds, seconds(r.WallSeconds)},
+		time("time on the host", r.WallSeconds),
 	}, r.Fabric.figures()...)
 }
 

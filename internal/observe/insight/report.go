@@ -58,8 +58,6 @@ type Report struct {
 	Functions  []Share `json:"functions"`
 	// UnlistedFunction is the most instructions that a function which is not in Functions can have.
 	UnlistedFunction uint64 `json:"unlisted_function_instructions,omitempty"`
-	// Exact says that those three were counted. Release 0.1.0 estimated them from samples.
-	Exact bool `json:"exact_counts"`
 }
 
 // Use tells how much of some equal cores the job used.
@@ -141,7 +139,7 @@ func (m *Model) Report(read func(path string) debug.Reader) Report {
 // TakeRun copies, from another report of the same run, what is the same on any chip.
 func (r *Report) TakeRun(run *Report) {
 	r.Command, r.Status, r.WallSeconds, r.Counters, r.ChipWide = run.Command, run.Status, run.WallSeconds, run.Counters, run.ChipWide
-	r.Classes, r.Extensions, r.Functions, r.UnlistedFunction, r.Exact = run.Classes, run.Extensions, run.Functions, run.UnlistedFunction, run.Exact
+	r.Classes, r.Extensions, r.Functions, r.UnlistedFunction = run.Classes, run.Extensions, run.Functions, run.UnlistedFunction
 }
 
 func entry[K comparable, V any](m map[K]*V, key K, first V) *V {

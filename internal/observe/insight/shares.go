@@ -37,7 +37,7 @@ func (p *Profile) Describe(r *Report) {
 	if total := r.Counters.Instructions; mixed < total {
 		classes[Share{Name: notReceived}], extensions[Share{Name: notReceived}] = total-mixed, total-mixed
 	}
-	r.Exact, r.Classes, r.Extensions, r.Functions = true, greatestFirst(classes), greatestFirst(extensions), greatestFirst(p.byFunction())
+	r.Classes, r.Extensions, r.Functions = greatestFirst(classes), greatestFirst(extensions), greatestFirst(p.byFunction())
 	size := 0
 	for i, f := range r.Functions {
 		size += len(f.Name) + len(f.File) + len(f.Symbol) + len(f.Source)
