@@ -112,7 +112,7 @@ func Open(dir string) (Store, error) {
 		return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 	}
 	_ = os.Chmod(Store(dir).path("users"), partMode) // it is a lock
-	_ = Store(dir).lock(unix.LOCK_SH) // where it cannot be had, Prune cannot have its own
+	_ = Store(dir).lock(unix.LOCK_SH)                // where it cannot be had, Prune cannot have its own
 	return Store(dir), nil
 }
 
