@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -140,23 +141,25 @@ func TestAJournalOutlivesATornWriteThatLengthensIt(t *testing.T) {
 func tearJournals(t *testing.T, lastWords int, losePower func(*sim.Chip, int)) {
 	t.Parallel()
 	for seed := range seeds.Each(160) {
-		s := begin(t, sim.Options{Kernels: 8, Seed: seed})
-		client, job := s.attach(0, 0), toy.Job{Cargo: bytes.Repeat([]byte("cargo"), 300)}
-		for range 40 {
-			s.call(client, job)
-		}
-		s.KillWhileWriting(keeperA)
-		s.KillWhileWriting(keeperB)
-		for range 12 {
-			client.Send(toy.Job{Cargo: bytes.Repeat([]byte("cargo"), lastWords)}.Encode())
-			s.must(s.RunFor(20 * time.Millisecond))
-		}
-		s.each(func(id int) { losePower(s.Chip, id) })
-		s.each(s.Restart)
-		for range 12 {
-			s.answer(client)
-		}
-		s.expectCount(client, 53)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { // or all the chips would be kept to the end
+			s := begin(t, sim.Options{Kernels: 8, Seed: seed})
+			client, job := s.attach(0, 0), toy.Job{Cargo: bytes.Repeat([]byte("cargo"), 300)}
+			for range 40 {
+				s.call(client, job)
+			}
+			s.KillWhileWriting(keeperA)
+			s.KillWhileWriting(keeperB)
+			for range 12 {
+				client.Send(toy.Job{Cargo: bytes.Repeat([]byte("cargo"), lastWords)}.Encode())
+				s.must(s.RunFor(20 * time.Millisecond))
+			}
+			s.each(func(id int) { losePower(s.Chip, id) })
+			s.each(s.Restart)
+			for range 12 {
+				s.answer(client)
+			}
+			s.expectCount(client, 53)
+		})
 	}
 }
 
