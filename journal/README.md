@@ -206,7 +206,8 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 
 ## Knowing that it works
 - [known-limits-and-leads.md](known-limits-and-leads.md): what has become of each limit and suspicion that was listed at 0b1bbdee.
-- [verdicts.md](verdicts.md): the latest verdict on each promise.
+- [promises-of-0.4.md](promises-of-0.4.md): what judges each promise, and the latest verdicts.
+- [verdicts.md](verdicts.md): the verdicts at earlier commits.
 - [failed-write-backs.md](failed-write-backs.md): when bytes count as on a disk, given that Linux reports a failure only once.
 - [bugs/](bugs/README.md): each bug that has been found since a93e484, with its cause, its fix and its test.
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
