@@ -81,7 +81,10 @@ var emulatorScripts = map[string]string{
 	"signals that the command raises too": `mkfifo up
 		for sig in PIPE XFSZ IO CHLD URG PROF TERM; do env --block-signal=$sig $Q $P/static sigwait >up & { read; kill -$sig $!; cat; } <up; wait; done`,
 	"a signal before the program begins": `for sig in USR1 PIPE WINCH; do env --block-signal=$sig perl -e 'system "kill -s " . shift . " $$;"; exec @ARGV' $sig $Q $P/static sigwait; done`,
-	"a blocked SIGTSTP":                  `mkfifo up; env --block-signal=TSTP $Q $P/static sigwait >up & { read; kill -TSTP $!; cat; } <up`,
+	"a caught signal that was ignored": `mkfifo up in; for sig in 1 2 3 15 20 21 22; do
+		env --ignore-signal=$sig $Q $P/static catch $sig wait exit 3 <in >up & { read; kill -$sig $!; head -n 1; echo >&3; } 3>in <up; wait $!; echo $?; done`,
+	"nohup":             `mkfifo up in; nohup $Q $P/static wait system 'sleep 0.3; echo late' print 1 done <in >up & { read; kill -HUP $!; sleep 0.2; echo >&3; cat; } 3>in <up; wait $!; echo $?`,
+	"a blocked SIGTSTP": `mkfifo up; env --block-signal=TSTP $Q $P/static sigwait >up & { read; kill -TSTP $!; cat; } <up`,
 	"signals of faults": `exec 2>/dev/null; ulimit -c 0; mkfifo up
 		for sig in SEGV BUS TRAP FPE ILL SYS; do $Q $P/static wait <>up >said & until [ -s said ]; do sleep 0.01; done; kill -$sig $!; wait $!; echo $?; rm said; done`,
 	"a limit on CPU time": `exec 2>/dev/null; ulimit -c 0; (ulimit -St 1; $Q $P/static spin); echo $?`,

@@ -3,6 +3,8 @@ package main
 import (
 	"syscall"
 
+	"golang.org/x/term"
+
 	"rookery/internal/abi"
 	"rookery/internal/control/self"
 )
@@ -25,7 +27,10 @@ func catchForProgram() error {
 	all := []syscall.Signal{syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGABRT, syscall.SIGALRM, syscall.SIGVTALRM, syscall.SIGXCPU, syscall.SIGPWR, syscall.SIGWINCH,
 		syscall.SIGSEGV, syscall.SIGBUS, syscall.SIGFPE, syscall.SIGILL, syscall.SIGTRAP, syscall.SIGSYS, syscall.SIGSTKFLT}
 	inherited := self.Inherited()
-	survived := inherited.Blocked | inherited.Ignored&(abi.SIGQUIT.Set()|abi.SIGTERM.Set()) // the others are ignored still
+	survived := inherited.Blocked | inherited.Ignored
+	if term.IsTerminal(0) || term.IsTerminal(1) || term.IsTerminal(2) { // the command's own use of that would raise these without end
+		survived &^= inherited.Ignored & (abi.SIGTTIN.Set() | abi.SIGTTOU.Set()) &^ inherited.Blocked
+	}
 	for _, sig := range []abi.Signal{abi.SIGHUP, abi.SIGINT, abi.SIGQUIT, abi.SIGTERM, abi.SIGTSTP, abi.SIGTTIN, abi.SIGTTOU} {
 		if survived.Has(sig) { // any other ends or stops the command
 			all = append(all, syscall.Signal(sig))

@@ -29,6 +29,8 @@ static void show_signal(int signal) {
     printf("%d: blocked %d, ignored %d\n", signal, sigismember(&mask, signal), action.sa_handler == SIG_IGN);
 }
 
+static void tell_caught(int signal) { printf("caught %d\n", signal); }
+
 int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IONBF, 0);
     for (char **next = argv + 1, *word; (word = *next++);) {
@@ -56,6 +58,7 @@ int main(int argc, char **argv) {
         else if (IS("system")) printf("%d\n", system(*next++));
         else if (IS("raise")) raise(atoi(*next++));
         else if (IS("signal")) show_signal(atoi(*next++));
+        else if (IS("catch")) signal(atoi(*next++), tell_caught);
         else if (IS("groups"))
             for (gid_t all[99], i = 0, n = getgroups(99, all); i < n; i++) printf("group %d\n", all[i]);
         else if (IS("sigwait")) {

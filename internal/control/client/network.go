@@ -72,7 +72,7 @@ func (s *session) finishNetwork() {
 		case <-n.over:
 			waits = false
 		case sig := <-s.job.Signals:
-			if sig := sig.(syscall.Signal); asksToEnd(sig) {
+			if sig := sig.(syscall.Signal); s.asksToEnd(sig) {
 				s.note(cutShort)
 				s.result.Status, waits = 128+int(sig), false
 			}

@@ -602,7 +602,7 @@ func (s *session) awaitWritten(ctx context.Context, out *output) (bool, error) {
 		case <-ctx.Done():
 			return false, context.Cause(ctx)
 		case sig := <-s.job.Signals:
-			if sig := sig.(syscall.Signal); asksToEnd(sig) { // any other was for the job, which has ended before it
+			if sig := sig.(syscall.Signal); s.asksToEnd(sig) { // any other was for the job, which has ended before it
 				s.result.Status = 128 + int(sig)
 				return false, nil
 			}

@@ -21,24 +21,33 @@ func (s *session) noteTimeout() {
 // timeoutPrecision hides the moment that a job's first client spent of its timeout in reaching the chip.
 const timeoutPrecision = 100 * time.Millisecond
 
-// asksToEnd reports whether a signal is one by which a user wants a job over.
-func asksToEnd(sig syscall.Signal) bool {
-	return sig == syscall.SIGINT || sig == syscall.SIGQUIT || sig == syscall.SIGTERM || sig == syscall.SIGHUP
+// isOfTerminal reports whether a signal is one by which a terminal ends a whole process group.
+func isOfTerminal(sig syscall.Signal) bool {
+	return sig == syscall.SIGINT || sig == syscall.SIGQUIT || sig == syscall.SIGHUP
+}
+
+// asksToEnd reports whether a signal is one by which a user wants the job over.
+func (s *session) asksToEnd(sig syscall.Signal) bool {
+	return (isOfTerminal(sig) || sig == syscall.SIGTERM) && !s.ignoresAtFirst(abi.Signal(sig))
+}
+
+func (s *session) ignoresAtFirst(sig abi.Signal) bool {
+	return s.start.Emulated != nil && slices.Contains(s.start.Emulated.Ignored, sig)
 }
 
 // survivesAtFirst reports whether the job's first process begins with a signal ignored or blocked.
 func (s *session) survivesAtFirst(sig abi.Signal) bool {
 	e := s.start.Emulated
-	return sig == abi.SIGWINCH || sig == abi.SIGCHLD || sig == abi.SIGURG || e != nil && (e.Blocked.Has(sig) || slices.Contains(e.Ignored, sig))
+	return sig == abi.SIGWINCH || sig == abi.SIGCHLD || sig == abi.SIGURG || e != nil && e.Blocked.Has(sig) || s.ignoresAtFirst(sig)
 }
 
 // pass sends a signal on as a terminal or kill would have.
 func (s *session) pass(ctx context.Context, sig syscall.Signal) {
 	var ending syscall.Signal
-	if asksToEnd(sig) {
+	if s.asksToEnd(sig) {
 		ending = sig
 	}
-	s.signal(ctx, message.Signal{Number: int(sig), Group: sig == syscall.SIGCONT || ending != 0 && sig != syscall.SIGTERM}, ending)
+	s.signal(ctx, message.Signal{Number: int(sig), Group: sig == syscall.SIGCONT || isOfTerminal(sig), Ignored: s.ignoresAtFirst(abi.Signal(sig))}, ending)
 }
 
 // signal sends a signal, which may be one by which the user wants the job over. Asking again does not put that off.

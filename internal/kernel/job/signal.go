@@ -89,7 +89,9 @@ func ending(s message.Signal) abi.Signal {
 	case 0:
 		return abi.SIGINT
 	case abi.SIGINT, abi.SIGQUIT, abi.SIGTERM, abi.SIGHUP:
-		return signal
+		if !s.Ignored {
+			return signal
+		}
 	}
 	return 0
 }

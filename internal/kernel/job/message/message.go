@@ -177,6 +177,8 @@ type Signal struct {
 	Group  bool
 	// Insistent puts Signalled off while the job waits for a kernel, and so cannot take the signal.
 	Insistent bool
+	// Ignored says that the job began with it ignored, as under nohup. So it is no wish to have the job over.
+	Ignored bool
 }
 
 // Signalled says that a Signal has been delivered.
