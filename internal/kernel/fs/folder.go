@@ -82,9 +82,9 @@ type folder struct {
 	offers map[machine.Peer]*offer
 
 	// servers are in the order in which they came. The first serves.
-	servers             []machine.Peer
-	privileged, lingers bool
-	questions           []*question
+	servers                    []machine.Peer
+	privileged, bound, lingers bool
+	questions                  []*question
 	// leftAt is when it was last reachable.
 	leftAt    int64
 	heartbeat heartbeat
@@ -166,7 +166,7 @@ func (v Volume) folder() folderKey { return folderKey{v.Anchor, v.Number} }
 
 // volume is for what the gateway does in the folder on behalf of no job.
 func (f *folder) volume() Volume {
-	return Volume{Kind: Live, Anchor: f.top.Home, Number: f.number, Top: f.top.Serial, Device: f.name.Top.Device, Privileged: f.privileged}
+	return Volume{Kind: Live, Anchor: f.top.Home, Number: f.number, Top: f.top.Serial, Device: f.name.Top.Device, Privileged: f.privileged, Bound: f.bound}
 }
 
 // folder returns nil for one that is no more.

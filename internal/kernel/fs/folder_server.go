@@ -278,7 +278,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 	if j := &f.journal; m.Ledgers != j.ledgers {
 		j.ledgers, j.mixedThrough = m.Ledgers, j.term+uint64(len(f.servers))
 	}
-	f.servers, f.privileged, f.lingers = append(f.servers, peer), m.Privileged, m.Lingers
+	f.servers, f.privileged, f.bound, f.lingers = append(f.servers, peer), m.Privileged, m.Bound, m.Lingers
 	if f.noteServer(peer, m); len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
 		f.watch(n)

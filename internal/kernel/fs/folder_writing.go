@@ -10,16 +10,17 @@ import (
 )
 
 // The host cannot run a program that a guest has open for writing, since the server has it so too. The file's home tells the gateway
-// when that begins and ends, and both go through the journal, in order with all other changes.
+// when that begins and ends, and both go through the journal, in order with all other changes. A server that is Bound is
+// told so of every file, since only that descriptor can write one that is made read-only meanwhile.
 //
 // Invariant: it is told of a beginning only at an open or a change by a writer, whose close is therefore yet to ask for the end.
 // A close waits for that. An exit does not, so each barrier asks too.
 
 func init() { codec.Register(tellWriting{}, (*endWriting)(nil), (*flushClosed)(nil)) }
 
-// noteWriting follows an edit.
+// noteWriting follows an edit, or with nil the open that has made the file.
 func (in *inode) noteWriting(n *node.Node, file Ref, e Edit) {
-	if in.Mode&abi.S_IFMT != abi.S_IFREG || in.Mode&0o111 == 0 || slices.Contains(in.live.busyIn, file.Volume.Number) {
+	if in.Mode&abi.S_IFMT != abi.S_IFREG || in.Mode&0o111 == 0 && !file.Volume.Bound || slices.Contains(in.live.busyIn, file.Volume.Number) {
 		return
 	}
 	_, writes := e.(*write)

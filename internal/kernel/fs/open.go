@@ -45,7 +45,11 @@ func (p *Path) open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			file.created = true
 			noteOpen(t.Node, &p.found.Ref)
 			tellOpen(t.Node, p.found.Ref)
-			return p.ticket(t.Node, file.begin(t.Node, accessOf(flags)), flags), nil
+			file.begin(t.Node, accessOf(flags))
+			if in := part.Of(t.Node).inodes.Get(p.found.Inode); p.found.Volume.Bound && in != nil && in.live.kept {
+				in.noteWriting(t.Node, p.found.Ref, nil)
+			}
+			return p.ticket(t.Node, file, flags), nil
 		}
 		if err := p.awaitDescriptor(t); err != nil {
 			return caps.Ticket{}, err
@@ -277,7 +281,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 		if err := a.permitOnHost(cred.OpenAccess(flags)); err != nil && flags&abi.O_PATH == 0 {
 			return caps.Ticket{}, err
 		}
-		if kind == writing && a.isProgram() {
+		if kind == writing && (a.isProgram() || p.found.Volume.Bound) {
 			atHome, p.progress().opensAtHome = true, true
 		}
 	}

@@ -44,8 +44,8 @@ type Volume struct {
 	// Top is the serial of the folder's own, Device is the host's for that, and Mount numbers the mount.
 	Top, Device uint64
 	Mount       uint32
-	// Privileged is as in foldermsg.Serve. Offline is as in folder_visit.go.
-	ReadOnly, Privileged, Offline bool
+	// Privileged and Bound are as in foldermsg.Serve. Offline is as in folder_visit.go.
+	ReadOnly, Privileged, Bound, Offline bool
 }
 
 // Name tells the volume from all others, and names the job whose /job this is. Its home is the anchor.

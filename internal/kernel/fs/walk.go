@@ -108,7 +108,7 @@ type progress struct {
 	printed     node.Round
 	wasSilent   bool // in the place of that
 	followed    bool // open is set
-	opensAtHome bool // the file has turned out to be a program
+	opensAtHome bool // the file has turned out to be one whose home must know its writers
 	holdsMoves  bool // the rename has met errMoves
 }
 

@@ -58,6 +58,7 @@ func (a *attempt) changeAttributes() error {
 	}
 	a.dirty.add(f)
 	if sets == foldermsg.SetsRoom {
+		f.writer = a.handles.writerOf(a.File.Handle, f)
 		a.result.NoRoom = errnoOf(reserve(f, a.Offset, a.Size))
 		if known { // the change that follows dates it
 			sets, a.Mtime, a.Far = foldermsg.SetsMtime, a.clock.toChip(f.version.Mtime), f.far

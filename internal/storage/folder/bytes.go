@@ -57,6 +57,7 @@ func (a *attempt) changeBytes() error {
 		return err
 	}
 	defer func() { f.close() }()
+	f.writer = a.handles.writerOf(a.File.Handle, f)
 	known, harmful := false, true
 	if !a.isExpected(a.File, f.status) {
 		a.view = nil

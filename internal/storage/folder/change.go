@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"time"
 
@@ -25,8 +26,11 @@ type attempt struct {
 	blind bool
 	// unmade says that this server has seen the name as it was before the change, so no earlier one has changed it.
 	unmade bool
-	// overrides says that its call must get past the mode of a directory: see override.go.
-	overrides bool
+	// shut are the directories whose modes its call must get past. widens says that no deputy can: see override.go.
+	shut   []file
+	widens bool
+	// made is the open file by which a Create has made one that is read-only, or nil: see writing.go.
+	made *os.File
 	// doomed is the file that it has taken a last name from, or zero. Linux frees that when it is closed, which can follow the answer.
 	doomed file
 
@@ -97,7 +101,7 @@ func (a *attempt) carryOut() error {
 		a.result = foldermsg.Result{Number: a.Number, Errno: errnoOf(err)}
 		if why, refused := errors.AsType[refusal](err); refused {
 			a.result.Note = fmt.Sprintf("the job may not change %s: it %s", a.hostPaths(), why)
-		} else if a.overrides && errors.Is(err, unix.EACCES) {
+		} else if a.shut != nil && errors.Is(err, unix.EACCES) {
 			a.result.Note = fmt.Sprintf("the job cannot change %s: %v", a.hostPaths(), errBound)
 		}
 	case err != nil:
@@ -111,7 +115,7 @@ func (a *attempt) carryOut() error {
 			a.ledger.diverted[a.File.Handle] = diversion{Cause: unix.Errno(errnoOf(err))}
 		}
 	}
-	a.noteCrossing()
+	a.noteCrossings()
 	a.judgeDoubted()
 	if a.Number == a.ledger.BlindThrough {
 		a.judgeSuspects()

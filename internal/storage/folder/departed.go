@@ -83,7 +83,7 @@ func (s *server) reportNameless(ctx context.Context) error {
 		if err != nil || st.version == held.version && st.links > 0 && !held.nameless {
 			continue
 		}
-		was, f := *held, file{held.fd, st}
+		was, f := *held, file{fd: held.fd, status: st}
 		path, at := s.presentPath(f)
 		d := s.reliedOn()[at.dir]
 		held.version, held.removed, held.nameless = st.version, st.links == 0, d == nil || d.lost || d.told[at.name].id != s.chipID(st)

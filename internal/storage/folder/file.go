@@ -179,6 +179,8 @@ func statfs(fd int) (facts unix.Statfs_t, err error) {
 type file struct {
 	fd int
 	status
+	// writer is the server's open file for a guest that writes it, or nil: see writing.go. It is not closed with fd.
+	writer *os.File
 }
 
 func (all systems) open(dir int, name string) (file, error) {
@@ -207,7 +209,7 @@ func (all systems) adopt(fd int) (file, error) {
 		unix.Close(fd)
 		return file{}, err
 	}
-	return file{fd, st}, nil
+	return file{fd: fd, status: st}, nil
 }
 
 // close does nothing to the zero file.

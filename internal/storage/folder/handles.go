@@ -36,8 +36,8 @@ type heldFile struct {
 	users             foldermsg.Users
 	// known is the last version that the chip is sure to have been told of.
 	known foldermsg.Version
-	// writer is set while it is a program that a guest has open for writing.
-	writer *programWriter
+	// writer is as in writing.go, or nil.
+	writer *keptWriter
 }
 
 func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {

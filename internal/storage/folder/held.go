@@ -71,7 +71,7 @@ func (h *handles) checkRoom() error {
 }
 
 func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
-	var writer *programWriter
+	var writer *keptWriter
 	if old := h.open[handle]; old != nil && old.id == f.id {
 		writer, old.writer = old.writer, nil
 	}

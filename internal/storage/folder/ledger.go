@@ -72,6 +72,8 @@ type intent struct {
 	Appended int `json:",omitempty"`
 	// Users are those of the file that was about to lose its last name.
 	Users foldermsg.Users `json:",omitempty"`
+	// Narrow are the directories that are widened for the call.
+	Narrow []narrowMode `json:",omitempty"`
 }
 
 // A record is one line of the log. A zero State in Left says that the file has gone.

@@ -110,6 +110,7 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 		return name, err
 	}
 	defer f.close()
+	f.writer = s.handles.writerOf(m.File.Handle, f)
 	if needsFlocked && s.systems.of(f.status).local {
 		l.flocked, err = reopenAny(f, unix.O_RDONLY, unix.O_WRONLY)
 	} else if needsFlocked { // NFS makes a record lock of it

@@ -45,7 +45,7 @@ func WatchMounts(views map[*os.File]foldermsg.View) (end func() map[*os.File]boo
 // presentView uses up no news of a change, as update would. It is zero if it cannot be had.
 func (t *mountTable) presentView(dir *os.File) foldermsg.View {
 	st, errStat := statAt(int(dir.Fd()), "")
-	top := file{int(dir.Fd()), st}
+	top := file{fd: int(dir.Fd()), status: st}
 	own, beneath, errRead := t.read(top)
 	if errStat != nil || errRead != nil {
 		return foldermsg.View{}

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -11,6 +12,9 @@ import (
 
 // changeNames makes a Create, Remove, Link, Rename or Exchange.
 func (a *attempt) changeNames() error {
+	if err := a.narrowDirectories(); err != nil {
+		return err
+	}
 	if a.isOvertaken() {
 		a.result.File.ID = a.expected(a.File).ID
 		if a.Op == foldermsg.Exchange {
@@ -42,7 +46,8 @@ func (a *attempt) changeNames() error {
 		}
 		defer to.close()
 	}
-	a.intent.Found, a.overrides = a.stateOf(from.found), a.needsOverride(from, to)
+	a.intent.Found = a.stateOf(from.found)
+	defer a.findShut(from, to)()
 	switch a.Op {
 	case foldermsg.Create:
 		err = a.create(from)
@@ -192,6 +197,7 @@ func (a *attempt) create(p place) error {
 		}
 	}
 	var f file
+	defer func() { a.made.Close() }()
 	marked := there && a.winnerOf(p.found) == jobWon && a.earlier.Marked
 	if !there {
 		mode := a.Mode &^ setID
@@ -240,6 +246,8 @@ func (a *attempt) create(p place) error {
 	if f.isRegular() {
 		if a.handles.keep(a.File.Handle, f); holds {
 			_ = a.handles.hold(a.File.Handle, f, false) // or else the Hold that follows takes the descriptor that was kept
+			a.handles.open[a.File.Handle].keepWriter(a.made, rivalry{found: now.version})
+			a.made = nil
 		}
 	} else if f.isDir() {
 		d := a.track(f, p.path)
@@ -277,11 +285,18 @@ func (a *attempt) makeOpen(p place, mode uint32) (file, error) {
 		}
 		return f, err
 	}
-	made, err := makeRegular(a.call, p.dir.fd, p.name, mode)
+	access := unix.O_RDONLY
+	if mode&wideBits != wideBits && a.isBound() && a.systems.of(p.dir.status).local { // no later open could write it
+		access = unix.O_RDWR
+	}
+	made, err := makeRegular(a.call, p.dir.fd, p.name, access, mode)
 	if err != nil {
 		return file{}, err
+	} else if access == unix.O_RDWR {
+		a.made = os.NewFile(uintptr(made), "the file")
+	} else {
+		defer unix.Close(made)
 	}
-	defer unix.Close(made)
 	fd, err := retryFor(func() (int, error) { return unix.Open(pathOf(made), unix.O_PATH|unix.O_CLOEXEC, 0) })
 	if err != nil {
 		return file{}, err
@@ -289,14 +304,14 @@ func (a *attempt) makeOpen(p place, mode uint32) (file, error) {
 	return a.systems.adopt(fd)
 }
 
-func makeRegular(call caller, dir int, name string, mode uint32) (fd int, _ error) {
-	return call(unix.SYS_OPENAT, dir, name, unix.O_RDONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, int(mode&^unix.S_IFMT))
+func makeRegular(call caller, dir int, name string, access int, mode uint32) (fd int, _ error) {
+	return call(unix.SYS_OPENAT, dir, name, access|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, int(mode&^unix.S_IFMT))
 }
 
 func makeNode(call caller, dir int, name string, mode uint32, target string) error {
 	switch mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		fd, err := makeRegular(call, dir, name, mode)
+		fd, err := makeRegular(call, dir, name, unix.O_RDONLY, mode)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -16,8 +17,7 @@ import (
 // user's own id and group. It gains no right to any other, and no mode is touched.
 
 // errBound is the refusal of a call that a deputy could not make either.
-var errBound = fmt.Errorf("%w: its directory is read-only. Root can fill that only if it has the user's own group, "+
-	"and the host is x86-64 and allows user namespaces", unix.EACCES)
+var errBound = fmt.Errorf("%w: its directory is read-only, and the user cannot change that mode and put it back", unix.EACCES)
 
 // runOverriding is runByDeputy for such steps. It runs none if the host allows no user namespace.
 func runOverriding(steps ...*step) error {
@@ -67,6 +67,11 @@ func (all systems) canOverride(st status) bool {
 	return st.uid == self().uid && int(st.gid) == os.Getegid() && all.of(st).local && hasNamespaces()
 }
 
+// canOverrideIn is canOverride for the files that the user makes in a directory of a local disk.
+func canOverrideIn(dir status) bool {
+	return (dir.mode&unix.S_ISGID == 0 || int(dir.gid) == os.Getegid()) && hasNamespaces()
+}
+
 // reopenOverriding is reopen, by a deputy if the mode is in the way.
 func (f file) reopenOverriding(flags int) (*os.File, error) {
 	open, err := f.reopen(flags)
@@ -87,26 +92,41 @@ func unwrapBound(err error) error {
 	return err
 }
 
-// needsOverride reports whether a change of names has read-only directories in its way, and may override each of them.
-func (a *attempt) needsOverride(from, to place) (needs bool) {
+// findShut finds the read-only directories that are in the way of a change of names, if it may pass each of them. They are open until end is called.
+func (a *attempt) findShut(from, to place) (end func()) {
+	end = func() {
+		for _, dir := range a.shut {
+			dir.close()
+		}
+	}
 	if !a.File.Fills && !a.To.Fills && !a.File.Filled && !a.To.Filled {
-		return false
+		return end
 	}
 	reparents := to.dir.exists() && from.dir.id != to.dir.id
 	for _, dir := range []struct {
 		changes, may bool
-		path         string
+		in           file
+		name         string
 	}{
-		{a.Op != foldermsg.Link, a.File.Fills, pathOf(from.dir.fd)},
-		{to.dir.exists(), a.To.Fills, pathOf(to.dir.fd)},
-		{reparents && from.found.isDir(), a.File.Filled, pathOf(from.dir.fd) + "/" + from.name},
-		{reparents && to.found.isDir() && a.Op == foldermsg.Exchange, a.To.Filled, pathOf(to.dir.fd) + "/" + to.name},
+		{a.Op != foldermsg.Link, a.File.Fills, from.dir, "."},
+		{to.dir.exists() && (reparents || a.Op == foldermsg.Link), a.To.Fills, to.dir, "."},
+		{reparents && from.found.isDir(), a.File.Filled, from.dir, from.name},
+		{reparents && to.found.isDir() && a.Op == foldermsg.Exchange, a.To.Filled, to.dir, to.name},
 	} {
-		if dir.changes && unix.Faccessat(unix.AT_FDCWD, dir.path, unix.W_OK, unix.AT_EACCESS) == unix.EACCES {
-			if needs = dir.may; !needs {
-				break
-			}
+		if !dir.changes || unix.Faccessat(dir.in.fd, dir.name, unix.W_OK, unix.AT_EACCESS) != unix.EACCES {
+			continue
+		}
+		f, err := a.systems.open(dir.in.fd, dir.name)
+		if a.shut = append(a.shut, f); err != nil || !dir.may {
+			end()
+			a.shut = nil
+			return end
 		}
 	}
-	return needs
+	a.widens = slices.ContainsFunc(a.shut, func(f file) bool { return !a.systems.canOverride(f.status) }) &&
+		!slices.ContainsFunc(a.shut, func(f file) bool { return !canWiden(f.status) })
+	for i := 0; a.widens && i < len(a.shut); i++ {
+		a.intent.Narrow = append(a.intent.Narrow, narrowMode{a.Number, a.shut[i].id, a.shut[i].perm()})
+	}
+	return end
 }

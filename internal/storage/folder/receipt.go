@@ -34,8 +34,19 @@ func (a *attempt) recordCall() error {
 }
 
 // call is the caller for the call that makes a change. Only one may succeed after each record.
-func (a *attempt) call(number uintptr, args ...any) (int, error) {
-	if a.intent.Witness != byReceipt && a.overrides {
+func (a *attempt) call(number uintptr, args ...any) (result int, err error) {
+	if !a.widens {
+		return a.callAs(a.shut != nil, number, args...)
+	}
+	err = widenedAll(a.shut, func(caller) (err error) {
+		result, err = a.callAs(false, number, args...)
+		return err
+	})
+	return result, err
+}
+
+func (a *attempt) callAs(overrides bool, number uintptr, args ...any) (int, error) {
+	if a.intent.Witness != byReceipt && overrides {
 		return overridingCall(number, args...)
 	} else if a.intent.Witness != byReceipt {
 		return plainCall(number, args...)
@@ -48,7 +59,7 @@ func (a *attempt) call(number uintptr, args ...any) (int, error) {
 		announce, call := newStep(&pins, unix.SYS_PWRITE64, term, begun, len(begun), receiptAt), newStep(&pins, number, args...)
 		announce.vital = true
 		steps := []*step{announce, call, newStep(&pins, unix.SYS_PWRITE64, term, &call.result, 8, resultAt)}
-		if !a.overrides {
+		if !overrides {
 			runByDeputy(steps...)
 		} else if err := runOverriding(steps...); err != nil {
 			return 0, err

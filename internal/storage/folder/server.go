@@ -267,7 +267,7 @@ func (s *server) converse(ctx context.Context) error {
 	arrivals := listen(ctx, s.link)
 	s.offered = s.config.Now()
 	err := s.send(ctx, foldermsg.Serve{
-		Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Supervised, Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
+		Folder: s.folder, Privileged: self().privileged, Bound: s.isBound(), Lingers: s.config.Supervised, Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
 	})
 	if err == nil && !s.isResting() {
 		s.noteMounts()

@@ -53,7 +53,7 @@ func (s *server) holdRemoved(ctx context.Context) error {
 	var held []foldermsg.Handle
 	for handle, fd := range s.removed {
 		st, _ := s.systems.stat(fd, "") // FUSE may refuse that for a removed file, as it did to the last server
-		if s.handles.hold(handle, file{fd, st}, false) == nil {
+		if s.handles.hold(handle, file{fd: fd, status: st}, false) == nil {
 			held = append(held, handle)
 		}
 	}

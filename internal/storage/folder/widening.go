@@ -3,6 +3,8 @@ package folder
 import (
 	"cmp"
 	"os"
+	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,8 +13,8 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// A file that a job has open must be written whatever its mode is by now. Where no deputy can get past that (override.go),
-// Linux leaves one way: the server widens the mode for an instant. It never does so for a change of a directory's names.
+// A file that a job has open must be written whatever its mode is by now, and root fills the directories that it has made read-only.
+// Where no deputy can get past a mode (override.go), and no descriptor is left (writing.go), Linux leaves one way: the server widens it for an instant.
 //
 // Invariant: no server of this process sees that mode, or sets another meanwhile.
 
@@ -23,9 +25,11 @@ var widenings struct {
 	crossed sync.Map
 }
 
+func turnOf(st status) uint64 { return st.id.Inode % uint64(len(widenings.turns)) }
+
 // lockMode keeps other servers from widening a file's mode.
 func lockMode(st status) (unlock func()) {
-	turn := &widenings.turns[st.id.Inode%uint64(len(widenings.turns))]
+	turn := &widenings.turns[turnOf(st)]
 	turn.Lock()
 	return turn.Unlock
 }
@@ -50,6 +54,9 @@ func (f file) chmod(perm uint32) error {
 // already, and the mode may have changed since: git writes its objects through files that it made read-only.
 func reopenAsOwner(f file, flags int) (*os.File, error) {
 	open, err := f.reopenOverriding(flags)
+	if err == unix.EACCES {
+		open, err = f.borrowWriter(flags)
+	}
 	if err != unix.EACCES || f.uid != self().uid {
 		return open, err
 	}
@@ -64,44 +71,64 @@ func reopenAsOwner(f file, flags int) (*os.File, error) {
 	return open, nil
 }
 
-// widened makes a call while a file's owner may read and write it. The call must not use statAt or chmod,
-// and changes attributes only through set.
-func widened(f file, call func(set caller) error) error {
-	const bits = 0o600
-	defer lockMode(f.status)()
+// wideBits let a file's owner read and write it.
+const wideBits = 0o600
+
+// widened makes a call while a file has the wideBits. The call must not use statAt or chmod, and changes attributes only through set.
+func widened(f file, call func(set caller) error) error { return widenedAll([]file{f}, call) }
+
+func widenedAll(files []file, call func(set caller) error) (err error) {
+	var turns []uint64
+	for _, f := range files {
+		turns = append(turns, turnOf(f.status))
+	}
+	slices.Sort(turns)
+	for _, turn := range slices.Compact(turns) {
+		widenings.turns[turn].Lock()
+		defer widenings.turns[turn].Unlock()
+	}
 	widenings.begun.Add(1)
 	defer widenings.ended.Add(1)
-	endCount := countAttributeChanges(f)
-	now, err := statx(f.fd, "")
-	if err != nil {
-		endCount()
-		return err
-	} else if now.perm()&bits == bits {
-		endCount()
-		return call(plainCall)
-	} else if f.chmodLocked(now.perm()|bits) != nil {
-		endCount()
-		return unix.EACCES
+	own := map[foldermsg.FileID]int{}
+	endCount := countAttributeChanges(files)
+	defer func() {
+		for i, count := range endCount() {
+			if id := files[i].id; own[id] > 0 && count > own[id] {
+				widenings.crossed.Store(id, nil)
+			}
+		}
+	}()
+	for _, f := range files {
+		now, failure := statx(f.fd, "")
+		if failure != nil {
+			return failure
+		} else if now.perm()&wideBits == wideBits {
+			continue
+		} else if f.chmodLocked(now.perm()|wideBits) != nil {
+			return unix.EACCES
+		}
+		own[f.id] = 2 // the widening and the narrowing
+		defer func() { err = cmp.Or(f.narrowLocked(now.perm(), wideBits), err) }()
 	}
-	own := 2 // the widening and the narrowing
-	err = call(func(number uintptr, args ...any) (int, error) {
+	return call(func(number uintptr, args ...any) (int, error) {
 		result, err := plainCall(number, args...)
-		if err == nil {
-			own++
+		if id := files[0].id; err == nil && own[id] > 0 {
+			own[id]++
 		}
 		return result, err
 	})
-	err = cmp.Or(f.narrowLocked(now.perm(), bits), err)
-	if endCount() > own {
-		widenings.crossed.Store(f.id, nil)
-	}
-	return err
 }
 
-// noteCrossing follows a change. Linux sets a whole mode at once, so a chmod that has met a widening may be lost, and no call shows what it was.
-func (a *attempt) noteCrossing() {
+// noteCrossings follows a change. Linux sets a whole mode at once, so a chmod that has met a widening may be lost, and no call shows what it was.
+func (a *attempt) noteCrossings() {
+	const undone = "in spite of its mode: a chmod of the host's may have been undone"
 	if _, crossed := widenings.crossed.LoadAndDelete(a.File.Seen.ID); crossed {
-		a.note("the host changed the attributes of %s just as the job wrote it in spite of its mode: a chmod of the host's may have been undone", a.hostPaths())
+		a.note("the host changed the attributes of %s just as the job wrote it %s", a.hostPaths(), undone)
+	}
+	for _, dir := range a.shut {
+		if _, crossed := widenings.crossed.LoadAndDelete(dir.id); crossed {
+			a.note("the host changed the attributes of a directory just as the job changed %s there %s", a.hostPaths(), undone)
+		}
 	}
 }
 
@@ -121,6 +148,10 @@ type narrowMode struct {
 	Perm   uint32
 }
 
+func (was narrowMode) isWidened(st status) bool {
+	return was.File == st.id && st.perm() == was.Perm|wideBits
+}
+
 // guardMode goes before a change. If that is of bytes or attributes, it notes a mode that may be widened, and puts back one that
 // an earlier server has left so.
 func (a *attempt) guardMode() error {
@@ -133,13 +164,33 @@ func (a *attempt) guardMode() error {
 		return nil
 	}
 	head := a.ledger.ledgerHead
-	if was := head.Narrow; was.Number == a.Number && was.File == f.id && f.perm() == was.Perm|0o600 {
+	if was := head.Narrow; was.Number == a.Number && was.isWidened(f.status) {
 		return f.chmod(was.Perm)
-	} else if f.perm()&0o600 == 0o600 || a.systems.canOverride(f.status) {
+	} else if f.perm()&wideBits == wideBits || a.systems.canOverride(f.status) {
 		return nil
 	}
 	head.Narrow = narrowMode{a.Number, f.id, f.perm()}
 	return a.ledger.add(record{Head: &head})
+}
+
+// narrowDirectories puts back the modes that an earlier server has left wide in a change of names.
+func (a *attempt) narrowDirectories() error {
+	if a.earlier == nil || a.earlier.Narrow == nil {
+		return nil
+	}
+	for _, name := range []string{path.Dir(a.File.Path), a.File.Path, path.Dir(a.To.Path), cmp.Or(a.To.Path, ".")} {
+		f, _, err := a.findByPath(name)
+		if err != nil {
+			continue
+		}
+		if i := slices.IndexFunc(a.earlier.Narrow, func(was narrowMode) bool { return was.isWidened(f.status) }); i >= 0 {
+			err = f.chmod(a.earlier.Narrow[i].Perm)
+		}
+		if f.close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // canWiden reports whether the user can change a file's mode, and put it back.

@@ -79,6 +79,8 @@ type Serve struct {
 	Folder Folder
 	// Privileged says that modes do not bind the account.
 	Privileged bool
+	// Bound says that only a chmod gets it past the mode of the account's own files. It is then told of every file's Writing, as of a program's.
+	Bound bool
 	// Lingers says that it stays when its clients have gone, and that another takes its place if it dies.
 	Lingers bool
 	// Ledgers is the directory in which it records the changes that it makes, or zero.
