@@ -54,6 +54,8 @@ type gateway struct {
 	crowd    crowd
 	// shifts outlast their folders. The last is of the latest job.
 	shifts []knownShift
+	// timelines outlast their accounts' folders. The last is the latest.
+	timelines []commonTimeline
 
 	// clock orders what is asked of servers and what is heard from them.
 	clock uint64

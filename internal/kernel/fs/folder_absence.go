@@ -38,8 +38,8 @@ type absence struct {
 	kept bool
 	// adrift has the removed files that the next server may have kept, and what is to be reported if it has not.
 	adrift map[node.Name][]blame
-	// shift is that of the present server, or of the last, for the next to go on with.
-	shift foldermsg.Shift
+	// times is that of the present server, or of the last, for the next to go on with.
+	times foldermsg.Timeline
 }
 
 // A lostLock stands for the locks on one file that a server has taken away with it, until a later one shows that no harm can have come of that.

@@ -33,20 +33,37 @@ func askDate(n *node.Node, peer machine.Peer, m foldermsg.AskDate) {
 
 func tellDate(n *node.Node, peer machine.Peer) {
 	g := gatewayPart.Of(n)
-	f := g.find(serversPart.Of(n).folders[peer])
-	n.TellClient(peer, foldermsg.Date{Now: n.Date(), Mounts: len(g.mounts), KeepShift: f != nil && f.keepsShift()})
+	name := serversPart.Of(n).folders[peer]
+	f := g.find(name)
+	n.TellClient(peer, foldermsg.Date{Now: n.Date(), Mounts: len(g.mounts), KeepShift: f != nil && f.keepsShift(), Latest: g.timelineOf(name.Account)})
 }
 
 func (f *folder) keepsShift() bool { return f.mounts > 0 }
 
 // takeShift warns the folder's jobs of a fall, which cannot wait for them to end: their outputs would hide later edits.
-func (g *gateway) takeShift(f *folder, shift foldermsg.Shift) {
-	if shift < f.absence.shift {
+func (g *gateway) takeShift(f *folder, m foldermsg.Shifted) {
+	if m.To.Shift < f.absence.times.Shift {
 		for _, mount := range slices.Sorted(maps.Keys(f.anchors)) {
 			g.report(mount, "", "a clock was set while the job ran, which moved the times of its folder: a make that was under way may have missed an edit, so run it again")
 		}
 	}
-	f.absence.shift = shift
+	if f.absence.times = m.To; m.Common {
+		g.timelines = slices.DeleteFunc(g.timelines, func(c commonTimeline) bool { return c.account == f.name.Account })
+		g.timelines = append(g.timelines[max(0, len(g.timelines)+1-mostKnownShifts):], commonTimeline{f.name.Account, m.To})
+	}
+}
+
+// A commonTimeline is the Latest of an account.
+type commonTimeline struct {
+	account foldermsg.Account
+	times   foldermsg.Timeline
+}
+
+func (g *gateway) timelineOf(account foldermsg.Account) foldermsg.Timeline {
+	if i := slices.IndexFunc(g.timelines, func(c commonTimeline) bool { return c.account == account }); i >= 0 {
+		return g.timelines[i].times
+	}
+	return foldermsg.Timeline{}
 }
 
 // A knownShift is the one by which the jobs of a folder have had its times.
@@ -61,15 +78,15 @@ const (
 	leastToldMove = foldermsg.Shift(node.Second)
 )
 
-// noteIfShifted tells a new job that its folder's times have moved against the chip's own. Nothing shows which of its files
-// were dated before a clock was set, and which after, so no shift is right for all.
+// noteIfShifted tells a new job that its folder's times may have moved against the chip's own. Nothing shows which of its files
+// were dated before a clock was set, and which after, so no Timeline is right for all.
 func (g *gateway) noteIfShifted(f *folder, mount uint32) {
-	known := knownShift{f.name, f.absence.shift}
+	known := knownShift{f.name, f.absence.times.Shift}
 	if i := slices.IndexFunc(g.shifts, func(k knownShift) bool { return k.folder == f.name }); i >= 0 {
 		if move := max(known.shift-g.shifts[i].shift, g.shifts[i].shift-known.shift); move < leastToldMove {
 			known = g.shifts[i]
 		} else {
-			g.report(mount, "", fmt.Sprintf("a clock has been set since this folder's last job, which moved its times by %.0f s against those in /tmp and volumes: "+
+			g.report(mount, "", fmt.Sprintf("a clock has been set since this folder's last job, which may have moved its times by up to %.0f s against those in /tmp and volumes: "+
 				"begin a build afresh that has files in both", float64(move)/float64(node.Second)))
 		}
 		g.shifts = slices.Delete(g.shifts, i, i+1)

@@ -142,7 +142,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	}
 	entry.message.Awaited, entry.message.Stake = true, c.stake()
 	if c.op == foldermsg.Create {
-		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target, shift: f.absence.shift}
+		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target, shift: f.absence.times.Shift}
 		if moved.isDir() {
 			file.directory, file.links = &hostDirectory{listed: true}, 1
 		}

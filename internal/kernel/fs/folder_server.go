@@ -172,7 +172,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		f.journal.dropThrough(n, min(m.Through, f.journal.heard))
 		g.tidy(n, f)
 	case foldermsg.Shifted:
-		g.takeShift(f, m.By)
+		g.takeShift(f, m)
 	case foldermsg.Unsynced:
 		f.journal.failure, f.journal.failedThrough = m.Errno, f.journal.heard
 		g.changed.WakeAll()
@@ -317,7 +317,7 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 	j.term, f.toldIdle, f.sendTimer = j.term+1, false, nil
 	n.TellClient(f.servers[0], foldermsg.Serving{
 		Journal: j.name, Term: j.term, SameLedgers: same, Synced: j.synced, Sent: j.everSent,
-		Date: n.Date(), Shift: f.absence.shift, KeepShift: same > 0 && f.keepsShift(),
+		Date: n.Date(), Times: f.absence.times, Latest: g.timelineOf(f.name.Account), KeepShift: same > 0 && f.keepsShift(),
 	})
 	f.tellLimits(n, nil)
 	f.followAgain(n)

@@ -14,17 +14,14 @@ import (
 type clock struct {
 	// offset is how far this machine is taken to be ahead, and least how far it is known to be.
 	offset, least int64
-	// shift moves the atimes and mtimes of files. It is the offset, or an earlier and lower one that a running job has seen.
-	shift foldermsg.Shift
+	// The timeline moves the atimes and mtimes of files. Its Shift is the offset, or an earlier and lower one that a running job has seen.
+	timeline
 	// skew is how far Config.Now is ahead of the real clock, which it is only under `rookery fault skew`.
 	skew time.Duration
 }
 
 // now is Config.Now, which may be slow, by the skew that that last had.
 func (s *server) now() time.Time { return time.Now().Add(s.clock.skew) }
-
-func (c clock) toChip(t int64) int64 { return shifted(t, -int64(c.shift)) }
-func (c clock) toHost(t int64) int64 { return shifted(t, int64(c.shift)) }
 
 // A moment, such as a ctime, tells whether the host or a job has acted first.
 func (c clock) momentToChip(t int64) int64 { return shifted(t, -c.offset) }
@@ -55,6 +52,30 @@ func (c *clock) measure(date int64, asked, answered time.Time) {
 	}
 }
 
+// setClock compares the clocks by a Date that was asked for at some moment.
+func (s *server) setClock(ctx context.Context, m foldermsg.Date, asked time.Time) error {
+	now := s.config.Now()
+	s.clock.skew = time.Until(now).Round(100 * time.Millisecond)
+	if !s.config.DatesChip {
+		s.clock.measure(m.Now, asked, now)
+	}
+	shift := foldermsg.Shift(s.clock.offset)
+	if !s.serving || m.KeepShift && shift >= s.clock.Shift {
+		return nil
+	}
+	next, common := timeline{Shift: shift}, !s.config.DatesChip && !s.standsIn()
+	if common {
+		next = timeline(m.Latest).then(shift, m.Now)
+	}
+	if !next.equals(s.clock.timeline) {
+		s.doubtAll() // the times that the chip has been told may be wrong now
+	} else if !common || m.Latest.Since != 0 && next.equals(timeline(m.Latest)) {
+		return nil
+	}
+	s.clock.timeline = next
+	return s.send(ctx, foldermsg.Shifted{To: foldermsg.Timeline(next), Common: common})
+}
+
 // noticeSetting goes before a change. None seems to arrive before it was sent, unless a clock has been set since the two were compared.
 func (s *server) noticeSetting(ctx context.Context, sentAt int64) error {
 	if s.config.DatesChip || sentAt == 0 {
@@ -64,7 +85,7 @@ func (s *server) noticeSetting(ctx context.Context, sentAt int64) error {
 	if s.clock.mayBePresent(time.Duration(s.clock.toHost(sentAt) - now.UnixNano())) {
 		return nil
 	}
-	return s.setClock(ctx, sentAt, now, true)
+	return s.setClock(ctx, foldermsg.Date{Now: sentAt, KeepShift: true, Latest: foldermsg.Timeline(s.clock.timeline)}, now)
 }
 
 // mostAhead is how far ahead of this machine's clock a time can be, and still be taken for the chip's present.
@@ -72,7 +93,7 @@ func (s *server) noticeSetting(ctx context.Context, sentAt int64) error {
 const mostAhead, mostDoubt = 500 * time.Millisecond, 10 * time.Second
 
 func (c clock) mayBePresent(ahead time.Duration) bool {
-	return ahead < mostAhead+min(max(0, time.Duration(int64(c.shift)-c.least)), mostDoubt)
+	return ahead < mostAhead+min(max(0, time.Duration(int64(c.Shift)-c.least)), mostDoubt)
 }
 
 // awaitFileClock returns when Linux dates files after a time. It dates them by a clock that lags by up to a tick.

@@ -7,7 +7,7 @@
 //	when that goes wrong    conflict.go, refuge.go
 //	exactly once            ledger.go, sync.go, replay.go
 //	descriptors             budget.go, held.go, retained.go, follow.go, writing.go
-//	locks and times         locks.go, clock.go
+//	locks and times         locks.go, clock.go, timeline.go
 //
 // Three rules hold everywhere:
 //

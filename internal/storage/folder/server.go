@@ -508,8 +508,8 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	}
 	s.serving, s.servingSince, s.sentBefore, s.ledger.term = true, m.Date, m.Sent, m.Term
 	s.applied, s.syncStarted, s.synced, s.syncHeard = m.Synced, m.Synced, m.Synced, m.Synced
-	s.clock.shift = m.Shift
-	if err := s.setClock(ctx, m.Date, s.offered, m.KeepShift); err != nil {
+	s.clock.timeline = timeline(m.Times)
+	if err := s.setClock(ctx, foldermsg.Date{Now: m.Date, KeepShift: m.KeepShift, Latest: m.Latest}, s.offered); err != nil {
 		return err
 	}
 	return s.offerLocks(ctx, m.Journal)
@@ -601,7 +601,7 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 	if q.shares == nil {
 		return nil
 	}
-	if err := s.setClock(ctx, m.Now, q.asked, m.KeepShift); err != nil {
+	if err := s.setClock(ctx, m, q.asked); err != nil {
 		return err
 	}
 	s.datedAt = q.asked
@@ -611,21 +611,6 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 		share.settle(nil)
 	}
 	return nil
-}
-
-func (s *server) setClock(ctx context.Context, date int64, asked time.Time, keepShift bool) error {
-	now := s.config.Now()
-	s.clock.skew = time.Until(now).Round(100 * time.Millisecond)
-	if !s.config.DatesChip {
-		s.clock.measure(date, asked, now)
-	}
-	shift := foldermsg.Shift(s.clock.offset)
-	if !s.serving || shift == s.clock.shift || shift > s.clock.shift && keepShift {
-		return nil
-	}
-	s.clock.shift = shift
-	s.doubtAll() // every time that the chip has been told is wrong now
-	return s.send(ctx, foldermsg.Shifted{By: shift})
 }
 
 func (s *server) doubtAll() {

@@ -45,7 +45,7 @@ type Stat struct {
 	Mode, Links               uint32
 	Size, Atime, Mtime, Ctime int64
 	Far                       abi.FarTimes
-	// Shift has been taken off the host's Atime and Mtime.
+	// Shift has been taken off the host's Mtime.
 	Shift Shift
 	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account.
 	Denied uint8
@@ -106,16 +106,35 @@ type Serving struct {
 	Synced, Sent uint64
 	// Date is by the guests' clock.
 	Date int64
-	// Shift is the last that a server has sent. KeepShift is as in a Date, and says that that server had the same clock.
-	Shift     Shift
-	KeepShift bool
+	// Times is the last that a server has sent. Latest and KeepShift are as in a Date, and the latter says that that server had the same clock.
+	Times, Latest Timeline
+	KeepShift     bool
 }
 
 // A Shift is how much later a file's times are on the host than on the chip, in nanoseconds.
 type Shift int64
 
-// Shifted says that a server has gone over to another Shift than the one in Serving, or in its last Shifted.
-type Shifted struct{ By Shift }
+// A Timeline has the Shift of each time, so that a new one leaves the older times alone.
+type Timeline struct {
+	// Shift is that of the times after the last of the Seams, which are in order.
+	Shift Shift
+	Seams []Seam
+	// Since is the chip's date when the clocks were first compared, or 0 if they have yet to be.
+	Since int64
+}
+
+// A Seam is a stretch of the chip's time in which the Shift rises evenly, by so much in all.
+type Seam struct {
+	From, To int64
+	Rise     Shift
+}
+
+// Shifted says that a server has gone over to another Timeline than the one in Serving, or in its last Shifted.
+type Shifted struct {
+	To Timeline
+	// Common says that it is for all the folders of the Account.
+	Common bool
+}
 
 // AskDate asks for Date. A server may send it at any time after Serve.
 type AskDate struct {
@@ -131,6 +150,8 @@ type Date struct {
 	// KeepShift says that a job has the folder. The Shift must not rise then, since
 	// a source would seem older than a target whose time the job has read already.
 	KeepShift bool
+	// Latest is the last Common one. A new Shift goes on from that, so that the times of two folders stay in order.
+	Latest Timeline
 }
 
 // Ping is sent back at once, whatever the server is busy with.
