@@ -82,7 +82,9 @@ func (h *handover) relay(ctx context.Context, report func(folder.Report)) {
 		if h.finished.Load() {
 			_, _ = conn.Write([]byte{0}) // or else the server has gone
 		}
-		conn.Close()
+		if !h.finished.Load() || h.offer.Folder.Sparse || conn.SetReadDeadline(time.Now().Add(folder.LeaveWithin)) != nil {
+			conn.Close()
+		}
 	})()
 	for {
 		var next folder.Report

@@ -31,7 +31,7 @@ import (
 // Each host of a chip that stays up has one folder server, a process that its supervisor keeps running. Other clients start their own
 // (folder_background.go). A client hands it a folder over a unix socket: one byte with descriptors of the folder and of its mounts, and then a folderRequest.
 // It gets a folderReply, and then a folder.Report now and then. It keeps the connection open for as long as it wants the folder served, and sends
-// one more byte if its job has ended by then.
+// one more byte if its job has ended by then. The server closes the connection when it has let go of the folder.
 //
 // The server opens no path that a client or a job names. But descriptors do not outlive it, and a detached job has no client
 // to send them again. So it notes where Linux says that each folder is, and the next server takes that up only if it finds

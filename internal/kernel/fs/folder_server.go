@@ -70,6 +70,9 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 	case foldermsg.AskDate:
 		askDate(n, peer, m)
 		return
+	case foldermsg.AskIfWanted:
+		n.Spawn(&tellIfWanted{peer: peer})
+		return
 	case foldermsg.GetBacklog:
 		g.tellBacklog(n, peer, m.Folder)
 		return

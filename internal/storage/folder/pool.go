@@ -260,6 +260,29 @@ func (s *server) rest() {
 		s.top.fd = -1
 		s.pool.noteRestLocked(s)
 	}
+	if s.restsAt != "" || len(s.shares) > 0 || !s.serving {
+		s.dismissLocked()
+	}
+}
+
+// dismissLocked ends the wait of those who have left.
+func (s *server) dismissLocked() {
+	for _, leaver := range s.leavers {
+		close(leaver)
+	}
+	s.leavers = nil
+}
+
+func (s *server) dismiss() {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	s.dismissLocked()
+}
+
+func (s *server) hasLeavers() bool {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	return s.leavers != nil
 }
 
 func (s *server) isResting() bool {
@@ -431,14 +454,29 @@ func (sh *Share) Mounts() int { return int(sh.mounts.Load()) }
 func (sh *Share) Finish() { sh.finished.Store(true) }
 
 // Close gives the share up. A server that does not linger has stopped when its last share's Close returns.
+// After Finish, any other has closed the folder by then, unless another job has that, or the chip is silent for LeaveWithin.
 func (sh *Share) Close() {
 	s := sh.server
 	s.pool.mu.Lock()
 	s.shares = slices.DeleteFunc(s.shares, func(other *Share) bool { return other == sh })
+	var dismissed chan struct{}
+	if sh.finished.Load() && s.config.Linger > 0 && !s.folder.Sparse && len(s.shares) == 0 {
+		dismissed = make(chan struct{})
+		s.leavers = append(s.leavers, dismissed)
+	}
 	s.pool.mu.Unlock()
 	s.nudge()
 	if s.config.Linger == 0 && s.pool.retireIfUnshared(s) {
 		s.stop()
 		<-s.ended
+	} else if dismissed != nil {
+		select {
+		case <-dismissed:
+		case <-s.ended:
+		case <-time.After(LeaveWithin):
+		}
 	}
 }
+
+// LeaveWithin is how long a command that has its job's results waits for a server to let go of the folder.
+const LeaveWithin = 2 * time.Second

@@ -63,6 +63,8 @@ type server struct {
 	view   foldermsg.View
 	// restsAt is where the top was when its descriptor was closed, or "": see rest.
 	restsAt string
+	// leavers are closed once it rests, or is not about to: see Share.Close.
+	leavers []chan struct{}
 
 	// The rest belongs to the server's goroutine, but that the pool may read the top under its lock.
 	top        file
@@ -418,6 +420,9 @@ func (s *server) handle(ctx context.Context, message any) error {
 		s.outlived = m.InUse
 		s.dropLocks(isInherited)
 		return s.becomeIdle()
+	case foldermsg.Wanted:
+		s.dismiss()
+		return nil
 	case foldermsg.Sync:
 		s.syncWanted = m.Through
 		s.startSync()
@@ -430,6 +435,9 @@ func (s *server) handle(ctx context.Context, message any) error {
 func (s *server) serve(ctx context.Context, request any) error {
 	if !s.serving {
 		return fmt.Errorf("the kernel sent %T to a server that is standing by", request)
+	}
+	if m, is := request.(foldermsg.Hold); is && len(m.Open)+len(m.Watched)+len(m.Retain.Files) == 0 && s.isResting() { // it has closed all
+		return s.hold(ctx, m)
 	}
 	if err := s.endRest(); err != nil {
 		return err
@@ -570,9 +578,12 @@ func (s *server) takeShares(ctx context.Context) error {
 		}
 	}
 	if fresh == nil {
-		s.rest()
+		if s.rest(); s.hasLeavers() {
+			return s.send(ctx, foldermsg.AskIfWanted{})
+		}
 		return nil
 	}
+	s.dismiss()
 	if s.folder.Sparse && s.serving && s.config.Now().Round(0).Sub(s.datedAt).Abs() < dateLife {
 		for _, share := range fresh {
 			share.settle(nil)

@@ -8,7 +8,8 @@ import (
 
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Shifted{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
-		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{})
+		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{},
+		AskIfWanted{}, Wanted{})
 }
 
 // An Account names one user, with one set of groups, on one machine. It is a hash of those.
@@ -153,6 +154,12 @@ type Date struct {
 	// Latest is the last Common one. A new Shift goes on from that, so that the times of two folders stay in order.
 	Latest Timeline
 }
+
+// AskIfWanted follows the end of a job. It is answered with Wanted if another has the folder, and otherwise Idle comes or has come.
+type AskIfWanted struct{}
+
+// Wanted says that no Idle is about to come.
+type Wanted struct{}
 
 // Ping is sent back at once, whatever the server is busy with.
 type Ping struct{}
