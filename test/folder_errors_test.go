@@ -160,7 +160,8 @@ func TestAJobReachesNothingOutsideItsFolders(t *testing.T) {
 
 func TestAFoldersDiskCanBeUnmountedAfterItsJob(t *testing.T) {
 	t.Parallel()
-	onSmallDisk(t, "exec", "size=1m", `$job sh -c 'echo a >a; flock a cat a'; until umount p 2>/dev/null; do sleep 0.01; done`).ends(0)
+	onSmallDisk(t, "exec", "size=1m", `for i in $(seq 30); do
+		$job sh -c 'mkdir d; echo a >d/a; for i in 1 2 3 4; do echo b >>b; done; flock d/a cat d/a b'; umount p; mount -t tmpfs none p; done`).ends(0)
 }
 
 // SQLite removes its journal once fsync has said that the database is written.
@@ -284,4 +285,26 @@ func TestAWriteAtTheEndOfACutFileLeavesTheRescuedVersionWhole(t *testing.T) {
 			echo end | dd of=d bs=4 seek=$(wc -c <d) oflag=seek_bytes conv=notrunc' || test $? = 125
 		seq 30000 | cmp - $TMPDIR/rookery-results-*/d >&2
 		grep -q end $TMPDIR/rookery-results-*/d-2`).ends(0, "the job's earlier version is")
+}
+
+// No event tells of chattr, and the job's second open may not ask the host. The job learns of it by its input, or by a file.
+func TestALogThatTheHostHasMadeImmutableCannotBeReopened(t *testing.T) {
+	t.Parallel()
+	need.Root(t, "to make a file immutable")
+	need.Programs(t, "chattr")
+	m := localMachine(t)
+	for _, wait := range []string{"read x", "until [ -e go ]; do :; done"} {
+		for _, use := range []string{"echo 1 >>log", "for i in 1 2 3 4 5; do echo 1 >>log; done", ": >>log", ": <log", "ls -l"} {
+			dir := folderWith(t, "echo 0 >log")
+			if exec.Command("chattr", "-i", dir+"/log").Run() != nil {
+				t.Skip("the disk has no such attribute")
+			}
+			t.Cleanup(func() { onHost(t, dir, "chattr -i log") })
+			job := m.job(t, use+"; echo closed; "+wait+"; sh -c 'echo 2 >>log' 2>&1 | grep -q 'not permitted'", "--dir", dir)
+			job.await("closed")
+			onHost(t, dir, "chattr +i log; : >go")
+			job.enter("go\n")
+			job.ends(0)
+		}
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/harness/need"
 )
 
 // The job is root, so these tools do not keep what they make writable, as they would for the folder's user.
@@ -21,27 +23,86 @@ func TestAReadOnlyTreeIsUnpackedByAUserWhoIsNotRoot(t *testing.T) {
 			echo 1 >a/new; mv a/new a/f; echo 2 >g; mv g a/b; ln a/f h; ln -s a/f l; : >x; rm -f x; find . -exec touch -hd @5 {} +`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			needUserNamespaces(t)
-			dir := folderWith(t, `umask 22; mkdir -p out m/a/b; echo 1 >m/a/f; echo 2 >m/a/b/g; ln m/a/f m/h; ln -s a/f m/l
-				find m -exec touch -hd @5 {} +; chmod -R a-w m; tar cf m.tar m`)
-			t.Cleanup(func() { onHost(t, dir, "chmod -R u+w .") })
-			const refused = "fails mkdir m/new; fails rm -f m/l; mkdir -m 555 own; fails mv m/l own; "
-			run(t, boundByModes(t, temporaryMachine(t).command(t, refused+job, "--dir", dir)))
-			const tree = `find . -printf '%p %M %Ts %l\n' | sort; cat h a/b/g`
-			expect(t, "the tree", onHost(t, dir+"/out/m", tree), onHost(t, dir+"/m", tree))
+			eachBinding(t, func(t *testing.T, dir string, bind func(*exec.Cmd) *exec.Cmd) {
+				onHost(t, dir, `umask 22; mkdir -p out m/a/b; echo 1 >m/a/f; echo 2 >m/a/b/g; ln m/a/f m/h; ln -s a/f m/l
+					find m -exec touch -hd @5 {} +; chmod -R a-w m; tar cf m.tar m`)
+				const refused = "fails mkdir m/new; fails rm -f m/l; mkdir -m 555 own; fails mv m/l own; "
+				run(t, bind(temporaryMachine(t).command(t, refused+job, "--dir", dir)))
+				const tree = `find . -printf '%p %M %Ts %l\n' | sort; cat h a/b/g`
+				expect(t, "the tree", onHost(t, dir+"/out/m", tree), onHost(t, dir+"/m", tree))
+			})
 		})
 	}
 }
 
-func TestAJobMovesOnlyItsOwnReadOnlyDirectoryToAnotherParent(t *testing.T) {
+// eachBinding runs a test with a folder, and a way to have a command bound by modes: where a deputy passes those, and where none can.
+func eachBinding(t *testing.T, test func(t *testing.T, dir string, bind func(*exec.Cmd) *exec.Cmd)) {
 	t.Parallel()
-	needUserNamespaces(t)
-	dir := folderWith(t, "mkdir to; mkdir -m 555 shut")
-	const job = "mkdir -m 555 own filled; mv own to; fails mv shut to; fails mv shut filled; mv to/own filled; mv shut still"
-	t.Cleanup(func() { onHost(t, dir, "chmod -R u+w .") })
-	run(t, boundByModes(t, temporaryMachine(t).command(t, job, "--dir", dir)))
-	expect(t, "the read-only directories", onHost(t, dir, "find . -perm 555 | sort | xargs"), "./filled ./filled/own ./still\n")
+	for name, c := range map[string]struct{ setUp, option string }{
+		"a namespace":   {},
+		"no namespace":  {":", "--bounding-set=-setfcap"}, // without which root may not map its own id
+		"another group": {"chgrp 1 .; chmod g+s .", "--groups=1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if c.option == "" {
+				needUserNamespaces(t)
+			} else {
+				need.Root(t, "to take away its own rights")
+			}
+			dir := folderWith(t, c.setUp)
+			t.Cleanup(func() { onHost(t, dir, "chmod -R u+w .") })
+			test(t, dir, func(cmd *exec.Cmd) *exec.Cmd {
+				if cmd = boundByModes(t, cmd); c.option != "" {
+					cmd.Args = append([]string{"setpriv", c.option}, cmd.Args...)
+				}
+				return cmd
+			})
+		})
+	}
+}
+
+// Each write waits for the host. The file is read-only from the start, by the job's chmod, or only by the host's.
+func TestAJobThatWritesAReadOnlyFileLeavesItsModeToTheHost(t *testing.T) {
+	for name, open := range map[string]string{
+		"made so":  `sysopen F, "f", O_WRONLY | O_CREAT | O_SYNC, 0444`,
+		"shut":     `sysopen F, "f", O_WRONLY | O_CREAT | O_SYNC | O_APPEND; chmod 0444, "f"`,
+		"the host": `rename "old", "f"; sysopen F, "f", O_RDWR | O_SYNC`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachBinding(t, func(t *testing.T, dir string, bind func(*exec.Cmd) *exec.Cmd) {
+				onHost(t, dir, ": >old")
+				job := begin(t, bind(temporaryMachine(t).command(t, `perl -MFcntl -e '`+open+`; syswrite STDERR, "open"; <STDIN>;
+					do { $n += syswrite(F, "x") || die $! } until -e "stop"; print $n'`, "--dir", dir)))
+				job.awaitSaid("open")
+				must(0, os.Chmod(dir+"/f", 0o444))(t)
+				job.enter("go\n")
+				waitUntil(t, "the job writes", func() bool { return must(os.Stat(dir+"/f"))(t).Size() > 0 })
+				chmodAgainAndAgain(t, dir+"/f", 0o400, 0o440, 0o444)
+				onHost(t, dir, ": >stop")
+				expect(t, "the bytes", job.ends(0)+"\n", onHost(t, dir, "tr -cd x <f | wc -c"))
+				expect(t, "what the command said", job.stderr.String(), "open")
+			})
+		})
+	}
+}
+
+func chmodAgainAndAgain(t *testing.T, path string, modes ...os.FileMode) {
+	for i := 0; i < 1500 && !t.Failed(); i++ {
+		mode := modes[i%len(modes)]
+		must(0, os.Chmod(path, mode))(t)
+		time.Sleep(time.Millisecond) // in which a server could put an old one back
+		expect(t, "the mode", must(os.Stat(path))(t).Mode().Perm().String(), mode.String())
+	}
+}
+
+func TestAJobMovesOnlyItsOwnReadOnlyDirectoryToAnotherParent(t *testing.T) {
+	eachBinding(t, func(t *testing.T, dir string, bind func(*exec.Cmd) *exec.Cmd) {
+		onHost(t, dir, "mkdir to; mkdir -m 555 shut")
+		const job = "mkdir -m 555 own filled; mv own to; fails mv shut to; fails mv shut filled; mv to/own filled; mv shut still"
+		run(t, bind(temporaryMachine(t).command(t, job, "--dir", dir)))
+		expect(t, "the read-only directories", onHost(t, dir, "find . -perm 555 -o -perm 2555 | sort | xargs"), "./filled ./filled/own ./still\n")
+	})
 }
 
 func TestTheCopyOfAReadOnlyFileKeepsItsExtendedAttributes(t *testing.T) {
@@ -85,12 +146,7 @@ func TestAJobThatFillsADirectoryLeavesItsModeToTheHost(t *testing.T) {
 	job := begin(t, boundByModes(t, temporaryMachine(t).command(t,
 		`perl -e '$| = 1; mkdir "d", 0555; until (-e "stop") { symlink "x", "d/l" and unlink "d/l" or die $!; print "filling" unless $n++ }'`, "--dir", dir)))
 	job.await("filling")
-	for i := 0; i < 1500 && !t.Failed(); i++ {
-		mode := []os.FileMode{0o500, 0o550, 0o555}[i%3]
-		must(0, os.Chmod(dir+"/d", mode))(t)
-		time.Sleep(time.Millisecond) // in which a server could put an old one back
-		expect(t, "the mode", must(os.Stat(dir+"/d"))(t).Mode().Perm().String(), mode.String())
-	}
+	chmodAgainAndAgain(t, dir+"/d", 0o500, 0o550, 0o555)
 	onHost(t, dir, ": >stop")
 	job.ends(0)
 }

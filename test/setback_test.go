@@ -94,3 +94,21 @@ func TestTheNextJobIsToldThatItsFoldersTimesHaveMoved(t *testing.T) {
 		}
 	})
 }
+
+// The second folder has had no job before, and must still be in order with the first.
+func TestAClockThatIsSetForwardHidesNoEarlierEdit(t *testing.T) {
+	t.Parallel()
+	eachClock(t, func(t *testing.T, chip *rig.Chip, _ bool) {
+		dir, other := t.TempDir(), t.TempDir()
+		run(t, on(t, chip, "exec", "--dir", dir, "touch", "/tmp/product"))
+		time.Sleep(time.Second)
+		onHost(t, dir, "touch edit "+other+"/edit")
+		time.Sleep(time.Second)
+		run(t, on(t, chip, "exec", "touch", "/tmp/later"))
+		skew(t, chip, time.Hour)
+		times := "stat -c %.9Y edit " + other + "/edit"
+		got := run(t, on(t, chip, "exec", "--dir", dir, "--mount", other, "sh", "-ec", "cp -p edit copy; find edit -newer /tmp/product ! -newer /tmp/later; "+times))
+		expect(t, "what the job finds", got, "edit\n"+onHost(t, dir, times))
+		expect(t, "the time of the copy", onHost(t, dir, "stat -c %.9Y copy"), onHost(t, dir, "stat -c %.9Y edit"))
+	})
+}

@@ -29,7 +29,7 @@ static void show_signal(int signal) {
     printf("%d: blocked %d, ignored %d\n", signal, sigismember(&mask, signal), action.sa_handler == SIG_IGN);
 }
 
-static void tell_caught(int signal) { printf("caught %d\n", signal); }
+static void tell_caught(int signal) { dprintf(1, "caught %d\n", signal); }
 
 int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IONBF, 0);

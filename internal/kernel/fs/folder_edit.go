@@ -54,6 +54,7 @@ func (in *inode) needsBytes(e Edit) bool {
 // refusalOnHost is the error that the host would give an edit.
 func (in *inode) refusalOnHost(v *Volume, e Edit) error {
 	var owns, writes bool
+	_, isDating := e.(SetTimes)
 	switch e := e.(type) {
 	case SetMode:
 		owns = true
@@ -69,7 +70,7 @@ func (in *inode) refusalOnHost(v *Volume, e Edit) error {
 	switch {
 	case owns && in.ReadOnly:
 		return abi.EROFS
-	case owns && in.Foreign:
+	case owns && in.Foreign, (owns || isDating) && in.Denied&foldermsg.Immutable != 0:
 		return abi.EPERM
 	case writes:
 		return in.permitOnHost(abi.W_OK)
@@ -82,6 +83,8 @@ func (a *Attributes) permitOnHost(access uint32) error {
 	switch denied := uint32(a.Denied) & access; {
 	case denied&abi.W_OK != 0 && a.ReadOnly:
 		return abi.EROFS
+	case denied&abi.W_OK != 0 && a.Denied&foldermsg.Immutable != 0:
+		return abi.EPERM
 	case denied != 0:
 		return abi.EACCES
 	}

@@ -53,6 +53,9 @@ func denied(dir int, name string, st status) (refused uint8, readOnly bool, _ er
 	if !st.isDir() && st.mode&0o111 == 0 {
 		refused = unix.X_OK
 	}
+	if st.immutable { // package unix takes Linux's EPERM for a sandbox's, and then goes by the mode
+		refused |= unix.W_OK | foldermsg.Immutable
+	}
 	if ask((unix.R_OK|unix.W_OK|unix.X_OK)&^refused) == nil {
 		return refused, readOnly, nil
 	}

@@ -30,6 +30,7 @@ type heldFile struct {
 	fd              int
 	id              foldermsg.FileID
 	regular, mapped bool
+	immutable       bool // as the chip has been told
 	// These are as reportNameless has last found it.
 	version           foldermsg.Version
 	nameless, removed bool

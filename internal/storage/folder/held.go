@@ -31,8 +31,10 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 	var looks []look
 	for _, target := range m.Open {
 		f, name, err := s.findOpened(target)
-		if d := s.dirs[name.dir]; d != nil && f.isRegular() && !s.isTold(name, f.status) { // a store through a mapping causes no event
+		var openAgain bool
+		if d := s.dirs[name.dir]; d != nil && f.isRegular() && !s.isTold(name, f.status) { // a store through a mapping causes no event, nor does chattr
 			looks = append(looks, look{d, scope{names: []string{name.name}}})
+			openAgain = f.immutable && d.told[name.name].id == s.chipID(f.status) && s.handles.open[target.Handle] == nil
 		}
 		if err == nil {
 			// On NFS a removed file that is open keeps its directory, and any open file keeps its mount.
@@ -42,6 +44,9 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		}
 		if err == nil && s.isTold(name, f.status) {
 			s.handles.open[target.Handle].known = f.version
+		}
+		if err == nil && openAgain { // the chip has checked the open already, by what it knew
+			err = unix.ESTALE
 		}
 		if _, diverted := s.ledger.diverted[target.Handle]; err != nil && !diverted { // the chip's version of that is not in the folder
 			answer.Unheld = append(answer.Unheld, foldermsg.Unheld{File: target.Handle, Errno: errnoOf(err)})
@@ -60,6 +65,24 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 	}
 	s.sendLater(answer)
 	return nil
+}
+
+// flaggedFiles returns a look at each held file that has become immutable, or has ceased to be. Guests may open those again with no Hold.
+func (s *server) flaggedFiles() (looks []look) {
+	for _, held := range s.handles.open {
+		if !held.regular {
+			continue
+		}
+		st, err := s.systems.stat(held.fd, "")
+		if err != nil || st.immutable == held.immutable {
+			continue
+		}
+		held.immutable = st.immutable
+		if _, at := s.presentPath(file{fd: held.fd, status: st}); s.dirs[at.dir] != nil {
+			looks = append(looks, look{s.dirs[at.dir], scope{names: []string{at.name}}})
+		}
+	}
+	return looks
 }
 
 // checkRoom fails as Linux does when its table of open files is full.
@@ -88,7 +111,7 @@ func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 		writer.close()
 		return unix.ENFILE
 	}
-	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped, writer: writer}
+	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped, immutable: f.immutable, writer: writer}
 	if mapped {
 		h.mapped[f.id]++
 	}

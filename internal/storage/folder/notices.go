@@ -24,10 +24,16 @@ type look struct {
 // mostRounds bounds how often a report looks again at what has changed while it was looking.
 const mostRounds = 8
 
+// fewHeld is how many held files are worth a look before each report. More are left to the next poll or Check.
+const fewHeld = 64
+
 // report sends the differences that some looks find, to be taken in together. A look shows the present, so whatever the host has
 // changed before it must go with it.
 func (s *server) report(ctx context.Context, looks []look) error {
 	listings := s.lookAt(looks)
+	if len(listings) > 0 && len(s.handles.open) <= fewHeld {
+		listings = append(listings, s.lookAt(s.flaggedFiles())...)
+	}
 	for round := 1; len(listings) > 0 && len(looks) > 0 && round < mostRounds; round++ {
 		looks = s.eventLooks()
 		listings = append(listings, s.lookAt(looks)...)
@@ -380,7 +386,7 @@ func (s *server) reportUnwatched(ctx context.Context, looks ...look) error {
 	for g, names := range names {
 		looks = append(looks, look{g.dir, scope{names: names, rereadUpTo: g.rereadUpTo}})
 	}
-	if err := s.report(ctx, looks); err != nil {
+	if err := s.report(ctx, append(looks, s.flaggedFiles()...)); err != nil {
 		return err
 	}
 	if err := s.ageReported(ctx); err != nil {

@@ -74,18 +74,17 @@ func TestOnlyWhatIsFilledIsOverridden(t *testing.T) {
 }
 
 // Root without CAP_SETFCAP may not map its own id.
-func TestWithNoUserNamespaceAReadOnlyDirectoryIsRefusedAndAnOpenFileIsWritten(t *testing.T) {
+func TestWithNoUserNamespaceOnlyWhatIsFilledIsWidened(t *testing.T) {
 	if !isBoundByModes(t, "setfcap") {
 		return
 	} else if hasNamespaces() {
 		t.Skip("the host allows user namespaces")
 	}
 	g := servingReadOnly(t)
-	before := g.host("stat -c '%a %z' filled")
-	result := g.change(filling(g, "filled/d"))
-	expect(t, "the error", result.Errno, abi.EACCES)
-	expect(t, "the note names the cause", strings.Contains(result.Note, "user namespaces"), true)
-	expect(t, "the directory", g.host("stat -c '%a %z' filled"), before)
+	before := g.host("stat -c '%a %z' shut")
+	g.succeed(filling(g, "filled/d"))
+	g.refuse(&foldermsg.Change{Op: foldermsg.Rename, File: g.target("shut/b"), To: foldermsg.Target{Path: "filled/b", Fills: true}}, unix.EACCES)
+	expect(t, "the directory that is not filled", g.host("stat -c '%a %z' shut"), before)
 	g.succeed(writing(foldermsg.Append, g.target("filled/a"), 2, "job\n"))
-	expect(t, "the file", g.host("stat -c %a filled/a; cat filled/a"), "444\n1\njob\n")
+	expect(t, "the rest", g.host("stat -c %a filled filled/a; ls filled; cat filled/a"), "555\n444\na\nd\n1\njob\n")
 }

@@ -31,20 +31,25 @@ func (t timeline) then(shift foldermsg.Shift, date int64) timeline {
 	if t.Since == 0 || rise > mostRise {
 		return timeline{Shift: shift, Since: date}
 	}
-	if max(rise, -rise) >= leastRise {
-		// A fall undoes the last rises. A date that has been set back takes in those that have yet to come.
-		for last := len(seams) - 1; last >= 0 && (rise <= -leastRise || seams[last].To > date-seamWidth); last-- {
-			if rise += seams[last].Rise; rise >= leastRise && seams[last].To <= date-seamWidth {
-				seams[last].Rise, rise = rise, 0
-				break
-			}
-			seams = seams[:last]
+	from := date - seamWidth
+	if last := len(seams) - 1; max(rise, -rise) < leastRise && (last < 0 || seams[last].To <= date) {
+		if last >= 0 { // so that only the times after it move
+			seams[last].Rise = max(0, seams[last].Rise+rise)
 		}
-		if rise >= leastRise {
-			seams = append(seams[max(0, len(seams)+1-mostSeams):], foldermsg.Seam{From: date - seamWidth, To: date, Rise: rise})
-		}
+		return timeline{shift, seams, t.Since}
 	}
-	return timeline{shift, seams, min(t.Since, date)}
+	// A fall undoes the last rises. A date that has been set back takes in those that have yet to come.
+	for last := len(seams) - 1; last >= 0 && (rise <= -leastRise || seams[last].To > from); last-- {
+		if rise += seams[last].Rise; rise >= leastRise && seams[last].To <= from {
+			seams[last].Rise = rise
+			return timeline{shift, seams, t.Since}
+		}
+		seams = seams[:last]
+	}
+	if rise >= leastRise {
+		seams = append(seams[max(0, len(seams)+1-mostSeams):], foldermsg.Seam{From: from, To: date, Rise: rise})
+	}
+	return timeline{shift, seams, t.Since}
 }
 
 func (t timeline) equals(other timeline) bool {

@@ -102,3 +102,58 @@ func TestAModeThatALostServerHadWidenedIsPutBack(t *testing.T) {
 		}
 	}
 }
+
+func TestADirectoryThatALostServerHadWidenedIsPutBack(t *testing.T) {
+	if !isBoundByModes(t) {
+		return
+	}
+	withoutNamespaces(t)
+	for left, want := range map[string]string{"755": "555\n", "500": "500\n"} { // the second is the host's
+		t.Run(left, func(t *testing.T) {
+			g := servingReadOnly(t)
+			c := filling(g, "filled/d")
+			g.change(c)
+			g.keepRecords(1) // the intent
+			g.host("chmod " + left + " filled")
+			g.serve().change(c)
+			expect(t, "the mode", g.host("stat -c %a filled"), want)
+		})
+	}
+}
+
+func TestAChmodThatMeetsTheWideningOfADirectoryIsToldOf(t *testing.T) {
+	if !isBoundByModes(t) {
+		return
+	}
+	withoutNamespaces(t)
+	g := servingReadOnly(t)
+	d, err := systems{}.open(unix.AT_FDCWD, g.dir+"/filled")
+	g.check(err)
+	defer d.close()
+	g.check(widened(d, func(caller) error { return os.Chmod(g.dir+"/filled", 0o755) }))
+	if note := g.change(filling(g, "filled/d")).Note; !strings.Contains(note, "a chmod of the host's may have been undone") {
+		t.Errorf("the note is %q", note)
+	}
+	g.succeed(filling(g, "filled/e"))
+}
+
+func TestAFileThatAGuestWritesIsNeverWidened(t *testing.T) {
+	if !isBoundByModes(t) {
+		return
+	}
+	withoutNamespaces(t)
+	g := serving(t, "echo 0 >old")
+	made, old := g.creating("made", unix.S_IFREG), g.target("old")
+	made.Awaited = true
+	g.succeed(made)
+	ask[foldermsg.Held](g, foldermsg.Hold{Question: 1, Open: []foldermsg.Target{old}})
+	g.succeed(&foldermsg.Change{Op: foldermsg.Skip, Writing: foldermsg.BeginsWriting, Program: old.Handle})
+	g.host("chmod 0 old")
+	before := widenings.begun.Load()
+	for _, file := range []foldermsg.Target{following(made), g.target("old")} {
+		first := writing(foldermsg.Append, file, file.Seen.Version.Size, "1\n")
+		g.succeed(first, writing(foldermsg.Write, following(first), 0, "2"))
+	}
+	expect(t, "the widenings", widenings.begun.Load(), before)
+	expect(t, "the files", g.host("stat -c %a made old; chmod 400 made old; cat made old"), "0\n0\n2\n2\n1\n")
+}

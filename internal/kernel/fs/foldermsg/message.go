@@ -48,7 +48,7 @@ type Stat struct {
 	Far                       abi.FarTimes
 	// Shift has been taken off the host's Mtime.
 	Shift Shift
-	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account.
+	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account, and may have Immutable.
 	Denied uint8
 	// ReadOnly says that W_OK is denied because the file system is read-only.
 	ReadOnly bool
@@ -65,6 +65,9 @@ type Stat struct {
 	Holes int64
 	Gaps  Gaps
 }
+
+// Immutable says that W_OK is denied by chattr +i, which forbids every other change too.
+const Immutable = 1 << 3
 
 // A Pack goes with a Content. Unless it is zero, the store does not have those bytes by their own name, but within another file.
 type Pack struct {
