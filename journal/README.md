@@ -163,7 +163,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [leases.md](leases.md): names that did not wait for the host, and why that was taken out.
 - [folder-server.md](folder-server.md): which process serves a folder, the ledger, conflicts, what inotify misses, and what it all costs.
 - [upgrades.md](upgrades.md): carrying a chip across releases by an archive.
-- [another-reader-of-stdin.md](another-reader-of-stdin.md): a read of stdin waits for the host while an allowance lasts.
+- [another-reader-of-stdin.md](another-reader-of-stdin.md): a read of stdin waits for the host, unless the job seems to be alone.
 - [standard-streams.md](standard-streams.md): a piped stdin is sent ahead without being consumed, and a redirected output is a file to the job.
 - [strict-inputs.md](strict-inputs.md): how chip files, flags and images are read and bounded, and how names are printed.
 - [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.

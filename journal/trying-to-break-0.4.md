@@ -59,8 +59,8 @@ Four of the fixes had each made something worse, and the first cure of one gave 
 | That fix, as the tester had proposed it, let a lock go past a slow reader. Two blocks that were printed under `flock` were mixed in 60 runs, with status 0 | no | Mended: `TestASlowReaderGetsBlocksWholeUnderALock` |
 | After [st1](bugs/st1-another-job-misses-output.md)'s fix, `grep` never reached the end of another job's busy log | 1.9 s | Mended: 0.7 s |
 | `lseek` with `SEEK_HOLE` gave an old end of a file that the host was writing, about once in 100 | not tried | Mended |
-| `umount` of a folder just after its job was busy 17 times in 40, for the retained descriptors | 1 in 40 | Mended: 0 in 20. Its author still saw 1 in 20 |
-| For a user who is not root, `tar x` of a read-only tree fails in a set-gid folder | it worked | It stays a refusal: see [bk6](bugs/bk6-widening-undoes-the-hosts-chmod.md) |
+| `umount` of a folder just after its job was busy 17 times in 40, for the retained descriptors | 1 in 40 | Mended: 0 in 20. Its author still saw 1 in 20, until [qa2](bugs/qa2-umount-is-busy-after-a-job.md) |
+| For a user who is not root, `tar x` of a read-only tree fails in a set-gid folder | it worked | Mended later: see [bk6](bugs/bk6-widening-undoes-the-hosts-chmod.md) |
 | `ls -l` waits while another job's client is stopped, if that prints to a file there. `jobs` shows no wait | not tried | The manual has the wait |
 | `riscv64` ignored a drain, so 167 tests failed with 125 during an upgrade | no drain | Mended: it waits as `exec` does |
 | Under a seed, new files had the real date and the clock had 2033, so a right test failed | no seeds | Mended. But `cp -p` of such a file then dates its copy 2033 on the host |
@@ -103,8 +103,8 @@ It found one old wrong answer, [an open file that lost its bytes](bugs/cb1-remov
 | A writer of 9 MB whose reader on another kernel stops after 8.5 MB ends with 0, and on Linux with SIGPIPE | not tried; its pipes held 64 KiB | It follows from wide pipes, and the manual has those |
 | A program with 17 MB of text shows about 15 MB more of RSS, and `mincore` has 15 pages after one was touched | 1 page | It follows from `large-programs`. `--memory 16m` took the spare pages back, and killed nothing |
 | A script appends to its log every 30 ms. The server is killed, and the host at once renames the log: status 125, and the last lines are in the rescued copy | also, 16 times of 16 | The manual has it for a file that is open, and one that was closed a moment ago counts as such |
-| After the host's `chattr +i`, an open for appending of a file that was open a moment ago succeeds, and the command ends with 125 | also | Open. Nothing is lost |
-| Under `riscv64`, a program that catches a SIGHUP which it inherited as ignored never gets it | also | Open. The client takes a SIGHUP that it passes on as a wish to end the job, so under `nohup` a later stall would end it |
+| After the host's `chattr +i`, an open for appending of a file that was open a moment ago succeeds, and the command ends with 125 | also | [Mended](bugs/qa3-immutable-file-is-opened.md) |
+| Under `riscv64`, a program that catches a SIGHUP which it inherited as ignored never gets it | also | [Mended](bugs/qa1-nohup-hides-sighup.md) |
 | Two jobs with one seed, whose arguments have the same last parts, have the same pid. So their `/tmp/x.$$` is one file | pids differed | By reading. It is the price of a run that repeats |
 | `pause` in the routine of a custom instruction gives SIGILL | no routines | Open |
 

@@ -21,3 +21,16 @@ The other calls that read the count, `execve` and fs-verity, refuse writers mean
 **Tests** `TestAJobsWritesNeverFailTheHostsNonBlockingOpen`, `TestAskWritersSeesDescriptorsAndMappings`.
 
 **Cost** Two calls of `fanotify_mark` in the place of two of `fcntl`, and one descriptor for the process.
+
+## Why the lease stays
+It has [a reproducer](../../test/open/aq7-a-lease-fails-the-hosts-open), which refuses `fanotify_mark` to the server. Take the server just before a job's append, in three histories:
+
+| the host | what is right |
+|---|---|
+| A: is about to open the file with `O_NONBLOCK` | The open succeeds, so there must be no lease |
+| B: has had the file mapped since before the server watched it, and stores into a page that is dirty already. Then the machine loses power | The replay keeps the host's bytes, as a conflict |
+| C: has no such program, and the machine loses power | The replay mends the file, with status 0 |
+
+Such a store moves no time and makes no event, and `/proc` need not show the program. Without fanotify, the calls that read Linux's count of writers are a lease, `execve` and fs-verity, and each refuses a writer meanwhile.
+So until it takes a lease, the server sees the same in all three. With one, A fails. With none, it gives B and C one answer, and after the loss of power the disk cannot tell them apart ([s12](s12-replay-undoes-the-hosts-edit.md)): either bytes are lost in silence, or a fault costs a sound job its status.
+The lease before a removal is the same with a reader in B and a killed server, and there fanotify does not help. The host's program gets an error that it asked to be given, and that any program with a lease can cause.

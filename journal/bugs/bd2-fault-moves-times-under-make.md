@@ -47,3 +47,28 @@ If the product is older than the last comparison, as in the reproducer, a list o
 
 So the move stays, with [a reproducer](../../test/open/bd2-a-set-clock-moves-a-folders-times), and is no longer silent. The gateway remembers the shifts of the last 256 folders, and the job that first has another, by a second or more, gets a note.
 The test is `TestTheNextJobIsToldThatItsFoldersTimesHaveMoved`. A smaller move is within the race with the host that the contract allows. A chip that has been upgraded or restored from an archive has forgotten the shifts.
+
+## A shift for each stretch of time
+That was then built (`timeline.go`), with one rule: a time keeps the lower of the shifts that it may have, so a file can seem newer than it is, and not older.
+A rise is taken to have come just before the comparison that found it. So every file from before the step keeps its time, to the nanosecond, and the host's extra time is squeezed into 50 ms of the chip's. A fall undoes the last rises.
+The gateway keeps that for all the folders of one user and clock. The tests are `TestAClockThatIsSetForwardHidesNoEarlierEdit`, which has the old reproducer in it, and those of `timeline_test.go`.
+
+| option | verdict |
+|---|---|
+| A list for each folder | A folder that had had no job would be out of order with its sibling |
+| Squeeze all the time since the folder's last job | An edit then seems older than a product that a job with no folder made before it: a stale build |
+| A shift for each file, by its ctime | A `cp -p` on the host would give the copy another time than the original |
+| The exact shift on both sides, where the step is longer than the pause between two jobs | Two times of the host's then have one of the chip's, so `cp -p` would be wrong by the whole step |
+| Keep the old shift for all that is older | Files would never again pass unchanged after a slow clock was mended. So once the clocks agree, those from before the first job do |
+
+**Two mistakes.** Two folders of one job measured shifts that were 1.3 ms apart, and the second moved all the old times by that. Such a difference now goes into the last rise.
+And a random test found that a date which is set back, with no change of the shift, left the present before a rise.
+
+**What it costs.** A file that is dated between the step and the next job seems newer by up to the step, for as long as the chip remembers. Those in the squeezed stretch lose precision, 72 µs for a step of an hour, and `cp -p` rounds up.
+A rise of over 15 hours would make them equal, so it moves all times, as before. So does the 17th rise for the times before the first, and a chip's own date that is set back takes the times after it along. All get the note.
+
+**What stays, and why.** [The reproducer](../../test/open/bd2-a-set-clock-moves-a-folders-times) now stops the folder's host.
+- *A rise.* Nothing runs on that machine from 0 to 5 s. A job elsewhere makes a product at 1 s. The clock is found 3 s ahead, and a file is dated 3 s. Either the clock was set and the file edited at 0 s, or the file was edited at 3 s and the clock set after.
+  The file, the clocks and the chip are the same, and `find -newer` has opposite answers.
+- *A fall.* Let an edit e come before a product p. Then the clock is set back, and a product q comes before an edit f. On Linux q < f < e < p. The chip's own clock has p < q, so no times for e and f give those answers, and the order in which they happened would turn the host's f < e round.
+  That does not cover files which are older than the step is long. They could keep their times. They are moved, which errs towards a build if they are sources.

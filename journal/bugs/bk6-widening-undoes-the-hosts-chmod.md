@@ -15,7 +15,7 @@ Where that cannot be, a change of names fails with `EACCES`, and the command say
 **Left** Some hosts allow no user namespace, a user can map no group but the effective one, and only x86-64 has a deputy. There an open file is still widened, though never a directory for its names.
 git writes each object through a file of mode 444, so a refusal would break it in most containers. A descriptor from the file's making would not outlast its server, and after that Linux has no way to write the file but `chmod`.
 
-**Tests** `TestAJobThatFillsADirectoryLeavesItsModeToTheHost`, `TestOnlyWhatIsFilledIsOverridden`, `TestWithNoUserNamespaceAReadOnlyDirectoryIsRefusedAndAnOpenFileIsWritten`.
+**Tests** `TestAJobThatFillsADirectoryLeavesItsModeToTheHost`, `TestOnlyWhatIsFilledIsOverridden`, `TestWithNoUserNamespaceOnlyWhatIsFilledIsWidened`.
 
 **Cost** A process and a namespace for each such call, in the place of two calls of `chmod`. That was not measured.
 
@@ -29,3 +29,27 @@ The server keeps none that can write, since the host's `IN_CLOSE_WRITE`, and the
 The server can tell *that* it has happened. inotify merges equal events only if they are adjacent, so with the file and its directory both watched, each call gives one. If a widening counts more than its own, the command names the file.
 That has [a reproducer](../../test/open/bk6-widening-undoes-the-hosts-chmod), and `TestAChmodThatMeetsAWideningIsToldOf`. inotify watches no file that its user may not read, so there nothing can tell, and it may merge a call through a link in another directory.
 It costs seven system calls for each widening.
+
+## A descriptor from the opening
+That was then built. A server that is `Bound` (no privilege, and no namespace or a set-gid top of another group) has every file open for as long as a guest writes it, as it has a [program](K75-host-runs-what-a-job-is-writing.md).
+It opens the file when it is told, which is before any later change or output of the job's, or keeps the descriptor that made it. It writes through that only once the mode forbids another open.
+The tests are `TestAJobThatWritesAReadOnlyFileLeavesItsModeToTheHost`, with 1,500 calls of `chmod` in each of nine cases, and `TestAFileThatAGuestWritesIsNeverWidened`.
+
+| option | verdict |
+|---|---|
+| Open the file just before the job's own `chmod` | The server cannot tell a writer from a reader, so the host could not run what `cp` and `chmod 555` had made. It also misses the host's `chmod` |
+| Tell of a writer at a `chmod` | `spec/writing` has that as a wrong variant |
+| Every file, for every server | Linux would no longer say exactly who else writes a file. Only a Bound server pays that, and goes by the file's times as for a program |
+
+**Cost** Only under a Bound server: an open for writing goes to the file's home, a close to the gateway, and each adds an entry to the journal. Not measured.
+
+**Directories are widened again** where no deputy passes them. The refusal failed every `tar x` of a read-only tree there, and the widening is wrong only if a `chmod` meets it, which is told of as for a file.
+The intent has the old modes, for the next server. Where a namespace serves, no mode is touched, as before.
+
+**What stays, and why.** [The reproducer](../../test/open/bk6-widening-undoes-the-hosts-chmod) now kills the server first.
+1. The next server has no privilege, no namespace that maps the file, and no descriptor, since a fault may take every process that had one. The job's write was accepted, so it must be made, and Linux opens the file only after a `chmod`.
+2. That sets the whole mode, and so does the one that takes the right away again. Let the file be 444, and 644 for the instant. In one history the host then runs `chmod 664`, and in another `chmod g+w`. Both make the same call, which leaves 664. The right modes are 664 and 464.
+3. The same holds with no fault for a name in a read-only directory, and for an extended attribute of a read-only file: Linux checks the mode at each such call, whatever descriptor it is made through.
+
+**Widened without that proof:** a file on a file server's mount, where an open writer holds the writes up; one in a set-gid directory of another group beneath a top that is not; and one that the host shuts between the job's `open` and the news of it, or that the server has no descriptor to spare for.
+A set-gid directory of a group that the user is not in is still refused with `EACCES`, and the command says why: Linux would drop that bit for good at the `chmod`.

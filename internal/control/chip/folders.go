@@ -78,7 +78,7 @@ var ownPools sync.Map
 // FolderConfig is for a server of the folders of this chip's jobs.
 func (c *Chip) FolderConfig() folder.Config {
 	config := folder.Config{Dial: c.dialGateway, Contents: contents{c.JobFiles(), c}, Own: ownFolders{}, Now: c.Instances().Clock}
-	config.DatesChip = len(c.Hosts) < 2 && !c.IsOutside()
+	config.DatesChip, config.Clock = len(c.Hosts) < 2 && !c.IsOutside(), crc32.ChecksumIEEE([]byte(c.State))|1
 	if config.Account = c.folderAccount(); !c.IsTemporary() {
 		config.Ledgers = c.ledgerFolder
 	}

@@ -35,7 +35,7 @@ func tellDate(n *node.Node, peer machine.Peer) {
 	g := gatewayPart.Of(n)
 	name := serversPart.Of(n).folders[peer]
 	f := g.find(name)
-	n.TellClient(peer, foldermsg.Date{Now: n.Date(), Mounts: len(g.mounts), KeepShift: f != nil && f.keepsShift(), Latest: g.timelineOf(name.Account)})
+	n.TellClient(peer, foldermsg.Date{Now: n.Date(), Mounts: len(g.mounts), KeepShift: f != nil && f.keepsShift(), Latest: g.timelinesOf(name.Account)})
 }
 
 func (f *folder) keepsShift() bool { return f.mounts > 0 }
@@ -47,23 +47,25 @@ func (g *gateway) takeShift(f *folder, m foldermsg.Shifted) {
 			g.report(mount, "", "a clock was set while the job ran, which moved the times of its folder: a make that was under way may have missed an edit, so run it again")
 		}
 	}
-	if f.absence.times = m.To; m.Common {
-		g.timelines = slices.DeleteFunc(g.timelines, func(c commonTimeline) bool { return c.account == f.name.Account })
+	if f.absence.times = m.To; m.To.Clock != 0 {
+		g.timelines = slices.DeleteFunc(g.timelines, func(c commonTimeline) bool { return c.account == f.name.Account && c.times.Clock == m.To.Clock })
 		g.timelines = append(g.timelines[max(0, len(g.timelines)+1-mostKnownShifts):], commonTimeline{f.name.Account, m.To})
 	}
 }
 
-// A commonTimeline is the Latest of an account.
+// A commonTimeline is one of the Latest of an account.
 type commonTimeline struct {
 	account foldermsg.Account
 	times   foldermsg.Timeline
 }
 
-func (g *gateway) timelineOf(account foldermsg.Account) foldermsg.Timeline {
-	if i := slices.IndexFunc(g.timelines, func(c commonTimeline) bool { return c.account == account }); i >= 0 {
-		return g.timelines[i].times
+func (g *gateway) timelinesOf(account foldermsg.Account) (latest []foldermsg.Timeline) {
+	for _, c := range g.timelines {
+		if c.account == account {
+			latest = append(latest, c.times)
+		}
 	}
-	return foldermsg.Timeline{}
+	return latest
 }
 
 // A knownShift is the one by which the jobs of a folder have had its times.

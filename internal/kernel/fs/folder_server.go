@@ -320,7 +320,7 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 	j.term, f.toldIdle, f.sendTimer = j.term+1, false, nil
 	n.TellClient(f.servers[0], foldermsg.Serving{
 		Journal: j.name, Term: j.term, SameLedgers: same, Synced: j.synced, Sent: j.everSent,
-		Date: n.Date(), Times: f.absence.times, Latest: g.timelineOf(f.name.Account), KeepShift: same > 0 && f.keepsShift(),
+		Date: n.Date(), Times: f.absence.times, Latest: g.timelinesOf(f.name.Account), KeepShift: same > 0 && f.keepsShift(),
 	})
 	f.tellLimits(n, nil)
 	f.followAgain(n)

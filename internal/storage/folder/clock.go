@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -63,17 +64,22 @@ func (s *server) setClock(ctx context.Context, m foldermsg.Date, asked time.Time
 	if !s.serving || m.KeepShift && shift >= s.clock.Shift {
 		return nil
 	}
+	var latest timeline
+	if i := slices.IndexFunc(m.Latest, func(t foldermsg.Timeline) bool { return t.Clock == s.config.Clock }); i >= 0 {
+		latest = timeline(m.Latest[i])
+	}
 	next, common := timeline{Shift: shift}, !s.config.DatesChip && !s.standsIn()
 	if common {
-		next = timeline(m.Latest).then(shift, m.Now)
+		next = latest.then(shift, m.Now)
+		next.Clock = s.config.Clock
 	}
 	if !next.equals(s.clock.timeline) {
 		s.doubtAll() // the times that the chip has been told may be wrong now
-	} else if !common || m.Latest.Since != 0 && next.equals(timeline(m.Latest)) {
+	} else if !common || latest.Since != 0 && next.equals(latest) {
 		return nil
 	}
 	s.clock.timeline = next
-	return s.send(ctx, foldermsg.Shifted{To: foldermsg.Timeline(next), Common: common})
+	return s.send(ctx, foldermsg.Shifted{To: foldermsg.Timeline(next)})
 }
 
 // noticeSetting goes before a change. None seems to arrive before it was sent, unless a clock has been set since the two were compared.
@@ -85,7 +91,7 @@ func (s *server) noticeSetting(ctx context.Context, sentAt int64) error {
 	if s.clock.mayBePresent(time.Duration(s.clock.toHost(sentAt) - now.UnixNano())) {
 		return nil
 	}
-	return s.setClock(ctx, foldermsg.Date{Now: sentAt, KeepShift: true, Latest: foldermsg.Timeline(s.clock.timeline)}, now)
+	return s.setClock(ctx, foldermsg.Date{Now: sentAt, KeepShift: true, Latest: []foldermsg.Timeline{foldermsg.Timeline(s.clock.timeline)}}, now)
 }
 
 // mostAhead is how far ahead of this machine's clock a time can be, and still be taken for the chip's present.

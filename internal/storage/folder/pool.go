@@ -28,6 +28,8 @@ type Config struct {
 	Own      OwnFolders
 	// Now reads this machine's clock.
 	Now func() time.Time
+	// Clock is as in a foldermsg.Timeline.
+	Clock uint32
 	// DatesChip says that the chip's date follows that clock, so that the two need not be compared.
 	DatesChip bool
 	// Ledgers returns the folder in which every server of this user on this machine has its ledger. It is nil if the chip ends with this process.

@@ -36,20 +36,20 @@ func (t timeline) then(shift foldermsg.Shift, date int64) timeline {
 		if last >= 0 { // so that only the times after it move
 			seams[last].Rise = max(0, seams[last].Rise+rise)
 		}
-		return timeline{shift, seams, t.Since}
+		return timeline{Shift: shift, Seams: seams, Since: t.Since}
 	}
 	// A fall undoes the last rises. A date that has been set back takes in those that have yet to come.
 	for last := len(seams) - 1; last >= 0 && (rise <= -leastRise || seams[last].To > from); last-- {
 		if rise += seams[last].Rise; rise >= leastRise && seams[last].To <= from {
 			seams[last].Rise = rise
-			return timeline{shift, seams, t.Since}
+			return timeline{Shift: shift, Seams: seams, Since: t.Since}
 		}
 		seams = seams[:last]
 	}
 	if rise >= leastRise {
 		seams = append(seams[max(0, len(seams)+1-mostSeams):], foldermsg.Seam{From: from, To: date, Rise: rise})
 	}
-	return timeline{shift, seams, t.Since}
+	return timeline{Shift: shift, Seams: seams, Since: t.Since}
 }
 
 func (t timeline) equals(other timeline) bool {

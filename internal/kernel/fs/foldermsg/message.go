@@ -111,8 +111,9 @@ type Serving struct {
 	// Date is by the guests' clock.
 	Date int64
 	// Times is the last that a server has sent. Latest and KeepShift are as in a Date, and the latter says that that server had the same clock.
-	Times, Latest Timeline
-	KeepShift     bool
+	Times     Timeline
+	Latest    []Timeline
+	KeepShift bool
 }
 
 // A Shift is how much later a file's times are on the host than on the chip, in nanoseconds.
@@ -125,6 +126,8 @@ type Timeline struct {
 	Seams []Seam
 	// Since is the chip's date when the clocks were first compared, or 0 if they have yet to be.
 	Since int64
+	// Clock, unless it is 0, says that it is for all the folders that the Account has under that clock. Hosts that share a machine each have one.
+	Clock uint32
 }
 
 // A Seam is a stretch of the chip's time in which the Shift rises evenly, by so much in all.
@@ -134,11 +137,7 @@ type Seam struct {
 }
 
 // Shifted says that a server has gone over to another Timeline than the one in Serving, or in its last Shifted.
-type Shifted struct {
-	To Timeline
-	// Common says that it is for all the folders of the Account.
-	Common bool
-}
+type Shifted struct{ To Timeline }
 
 // AskDate asks for Date. A server may send it at any time after Serve.
 type AskDate struct {
@@ -154,8 +153,8 @@ type Date struct {
 	// KeepShift says that a job has the folder. The Shift must not rise then, since
 	// a source would seem older than a target whose time the job has read already.
 	KeepShift bool
-	// Latest is the last Common one. A new Shift goes on from that, so that the times of two folders stay in order.
-	Latest Timeline
+	// Latest has the last for each Clock. A new Shift goes on from that, so that the times of two folders stay in order.
+	Latest []Timeline
 }
 
 // AskIfWanted follows the end of a job. It is answered with Wanted if another has the folder, and otherwise Idle comes or has come.
