@@ -28,16 +28,17 @@ func TestATimelineKeepsTheOrderAndMakesNothingOlder(t *testing.T) {
 	for seed := range uint64(2000) {
 		random, date := rand.New(rand.NewPCG(seed, 0)), someDate
 		some := func() int64 { return random.Int64N([]int64{1e8, 5e9, hour}[random.IntN(3)]) }
-		times := timeline{}.then(foldermsg.Shift(some()-some()), date)
+		either := func() int64 { return some() * (random.Int64N(3) - 1) }
+		times := timeline{}.then(foldermsg.Shift(either()), date)
 		for range 12 {
 			before, setBack := times, random.IntN(8) == 0
 			if date += seamWidth + some(); setBack {
 				date -= some()
 			}
-			times = times.then(foldermsg.Shift(random.Int64N(3)*(some()-some())), date)
+			times = times.then(foldermsg.Shift(either()), date)
 			expect(t, "the present", times.toHost(date), date+int64(times.Shift))
 			for range 50 {
-				at := date + some() - some()
+				at := date + either()
 				seen := times.toChip(at)
 				if times.toChip(at+some()) < seen || times.toChip(at+1) < seen || times.toHost(seen) < at || times.toChip(times.toHost(seen)) != seen {
 					t.Fatalf("seed %d: %+v takes %d to %d, and back to %d", seed, times, at, seen, times.toHost(seen))
