@@ -128,6 +128,8 @@ type fakeServer struct {
 
 	// letsGo has it forget a file when that is closed.
 	letsGo bool
+	// users are those that it finds of each file that a change takes a name from.
+	users foldermsg.Users
 
 	lists, fetches, holds int
 }
@@ -306,7 +308,7 @@ func (s *fakeServer) fits(target *foldermsg.Target) bool {
 
 // change reports a conflict, but keeps nothing.
 func (s *fakeServer) change(m *foldermsg.Change) foldermsg.Result {
-	result := foldermsg.Result{Number: m.Number, Term: cmp.Or(s.results[m.Number].Term, s.term)}
+	result := foldermsg.Result{Number: m.Number, Term: cmp.Or(s.results[m.Number].Term, s.term), Users: s.users}
 	if m.Op == foldermsg.Skip {
 		return result
 	}

@@ -94,7 +94,7 @@ func (in *inode) isUnreadable() bool { return in.Unfetched && in.live.released &
 // prerequisite returns what must be done before an update can have its turn, or nil.
 func (in *inode) prerequisite(n *node.Node, r *update) node.Request {
 	if in.isUnreadable() {
-		in.Unfetched = false
+		in.setUnfetched(n, r.File.Inode, false)
 		in.pages(n) // which are zeros
 	}
 	patches := in.patchesUnread(r.Edit)
@@ -185,7 +185,7 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 	if e, dates := r.Edit.(SetTimes); dates {
 		in.noteFarTimes(e)
 	}
-	in.Unfetched = in.Unfetched && in.Size > 0
+	in.setUnfetched(t.Node, r.File.Inode, in.Unfetched && in.Size > 0)
 	in.live.neverFetched = in.live.neverFetched && in.Unfetched
 	if in.Mode&0o777 != was.Mode&0o777 {
 		in.Denied, in.live.filler = v.deniedBy(in.Mode), v.fillerOf(in.Mode)

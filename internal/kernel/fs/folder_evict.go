@@ -15,7 +15,7 @@ import (
 // A tree may have millions of files, and a shard's name with its inode and its record takes about a kilobyte. So a directory that
 // has only been fetched ahead stays packed, as it was listed, and the files of those that were listed longest ago are packed again.
 
-func init() { codec.Register((*eviction)(nil), recallFiles{}, dropPages{}) }
+func init() { codec.Register((*eviction)(nil), recallFiles{}, (*pageDrop)(nil), dropPages{}) }
 
 // A packedListing has names of a directory that are not in its shard.
 type packedListing struct {
@@ -263,15 +263,34 @@ func (r recallFiles) Serve(t *node.Task) (any, error) {
 
 // dropWrittenPages gives back the memory of the files that jobs have written. The next job that reads one fetches it.
 func (g *gateway) dropWrittenPages(n *node.Node, f *folder) {
+	drop := new(pageDrop)
 	for _, name := range f.written {
 		if file := g.files.Get(name); file != nil {
 			file.written = false
 			if g.sharer(name, f) == nil && file.seen.Version != (foldermsg.Version{}) {
-				n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: dropPages{name, file.flushes}})
+				drop.files = append(drop.files, dropPages{name, file.flushes})
 			}
 		}
 	}
-	f.written = nil
+	if f.written, drop.volume = nil, f.volume(); drop.files != nil {
+		g.post(n, drop)
+	}
+}
+
+// A pageDrop is served from the inbox: see setUnfetched.
+type pageDrop struct {
+	volume Volume
+	files  []dropPages
+
+	round node.Round
+}
+
+func (r *pageDrop) Serve(t *node.Task) (any, error) {
+	for _, e := range r.files {
+		r.round.Ask(t, e.Inode.Home, &update{File: Ref{r.volume, e.Inode}, Edit: e})
+	}
+	r.files = nil
+	return nil, r.round.Wait()
 }
 
 // sharer returns a folder other than f that has a file, or nil.
@@ -293,7 +312,7 @@ type dropPages struct {
 func (e dropPages) apply(t *node.Task, in *inode) (any, error) {
 	if in.isFlushed(t.Node, e.Inode, e.Flushes) && in.object != nil && !in.isOpen() {
 		in.dropObject()
-		in.Unfetched = in.Size > 0
+		in.setUnfetched(t.Node, e.Inode, in.Size > 0)
 	}
 	return nil, nil
 }

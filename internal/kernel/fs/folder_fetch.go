@@ -19,7 +19,7 @@ import (
 // is overlooked, and asked for again once they have been answered. The server then finds any conflict.
 
 func init() {
-	codec.Register((*refresh)(nil), refreshed{}, (*fetchBytes)(nil), (*askBytes)(nil), (*fetcher)(nil), (*resender)(nil))
+	codec.Register((*refresh)(nil), refreshed{}, noteUnfetched{}, (*fetchBytes)(nil), (*askBytes)(nil), (*fetcher)(nil), (*resender)(nil))
 }
 
 // refresh adds to a round the update that brings a file up to date with what a server has said, if it needs one.
@@ -55,7 +55,7 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	file.links, file.relinked = stat.Links, file.relinked || file.links != stat.Links
 	// Those who have been granted a file as Unfetched ask its home before they read, so they need no recall.
 	if in := part.Of(n).inodes.Get(name); unchanged && in != nil && in.Size == stat.Size && in.Holes == stat.Holes && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
-		in.takeContent(stat)
+		in.takeContent(n, name, stat)
 		file.content, file.pack = stat.Content, stat.Pack
 		return
 	}
@@ -101,15 +101,17 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 	case e.Same && !hasBytes:
 	case in.object == nil || !in.isOpen() || !e.Same && !in.Shown && !in.isProgram():
 		in.dropObject()
-		in.takeContent(stat)
+		in.takeContent(n, e.Inode, stat)
 	case !hasBytes:
-		in.Unfetched, answer.Mapped = true, true
+		in.setUnfetched(n, e.Inode, true)
+		answer.Mapped = true
 		in.object.SetOverdue(awaitBytes{Ref{e.Volume, e.Inode}})
 	case !e.Same || in.Unfetched:
 		if err := e.copyIn(t, in); err != nil {
 			return nil, err
 		}
-		in.Unfetched, in.Holes, in.live.pageSums = false, 0, nil
+		in.setUnfetched(n, e.Inode, false)
+		in.Holes, in.live.pageSums = 0, nil
 	}
 	if !e.Same || e.Dated {
 		in.takeVersion(stat)
@@ -123,7 +125,7 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 		}
 	}
 	in.takeRights(stat)
-	answer.Taken, answer.Unfetched, answer.Bereft = true, in.Unfetched, wasRead && in.Unfetched && in.isOpen()
+	answer.Taken, answer.Bereft = true, wasRead && in.Unfetched && in.isOpen()
 	return answer, nil
 }
 
@@ -158,12 +160,34 @@ func (in *inode) dropObject() {
 	}
 }
 
+// setUnfetched is the only way to change that, since the gateway must not give up an open file whose bytes only the host has.
+//
+// Invariant: what takes an inode's bytes away is served from the gateway's inbox, so the news of it is there before the next Result.
+// That of a guest's truncation may be late, but comes before its flush.
+func (in *inode) setUnfetched(n *node.Node, name node.Name, unfetched bool) {
+	if in.Unfetched != unfetched {
+		in.Unfetched = unfetched
+		n.Tell(in.live.gateway, noteUnfetched{name, unfetched})
+	}
+}
+
+type noteUnfetched struct {
+	Inode     node.Name
+	Unfetched bool
+}
+
+func (u noteUnfetched) Deliver(n *node.Node, _ node.ID) {
+	if file := gatewayPart.Of(n).files.Get(u.Inode); file != nil {
+		file.unfetched = u.Unfetched
+	}
+}
+
 // takeContent is for an inode with no object.
-func (in *inode) takeContent(stat *foldermsg.Stat) {
+func (in *inode) takeContent(n *node.Node, name node.Name, stat *foldermsg.Stat) {
 	if stat.Mode&abi.S_IFMT == abi.S_IFREG {
 		in.setContent(stat.Content, stat.Pack)
-		in.live.content, in.Unfetched = stat.Content, stat.Size > 0 && stat.Content == image.Hash{}
-		in.Holes, in.live.gaps, in.live.companionOn = stat.Holes, stat.Gaps, nil
+		in.setUnfetched(n, name, stat.Size > 0 && stat.Content == image.Hash{})
+		in.live.content, in.Holes, in.live.gaps, in.live.companionOn = stat.Content, stat.Holes, stat.Gaps, nil
 		in.live.neverFetched = in.live.neverFetched && in.Unfetched
 	}
 }
@@ -202,8 +226,8 @@ type refreshed struct {
 	Dated bool
 	// Mapped says that mappings may show the old bytes until the new ones are fetched.
 	Mapped bool
-	// Unfetched says that the inode lacks its bytes. Bereft says that it is open, and has just been left without those that were fetched.
-	Unfetched, Bereft bool
+	// Bereft says that it is open, and has just been left without the bytes that were fetched.
+	Bereft bool
 	// Presumed is as in a sharing.
 	Presumed bool
 }
@@ -245,7 +269,7 @@ func (r refreshed) Install(n *node.Node) {
 		file.content, file.pack = r.Stat.Content, r.Stat.Pack
 	}
 	file.seen.Version, file.mode, file.sharing.behind, file.sharing.presumed = now, r.Stat.Mode, false, r.Presumed
-	file.cut, file.sharing.unfetched = foldermsg.Version{}, r.Unfetched
+	file.cut = foldermsg.Version{}
 	file.renamed, file.relinked, file.story, file.overtaken = false, false, 0, file.overtaken || was != now
 	if r.Mapped || r.Bereft && f.held[r.Inode] == 0 { // the server may soon have no way to a file that it does not hold
 		g.fetch(n, f, r.Inode).forOpenFile = true

@@ -25,8 +25,6 @@ type sharing struct {
 	users   foldermsg.Users
 	// behind says that the host has bytes in it which the chip has yet to fetch.
 	behind bool
-	// unfetched says that its last refresh left it without its bytes. isUnfetched sees only the gateway's own inodes.
-	unfetched bool
 	// presumed says that it has kept its bytes through a new ctime. They are not trusted once it has a name again.
 	presumed bool
 	// severed says that it was given up while it was open, before the Result of its removal had told its users.
@@ -48,21 +46,15 @@ func (file *hostFile) mayBeShared() bool {
 
 // isShared reports whether a file is open, and either the host may have it open too or only the host has its bytes.
 // It then keeps its record after a guest has removed it.
-func (g *gateway) isShared(n *node.Node, name node.Name) bool {
+func (g *gateway) isShared(name node.Name) bool {
 	file := g.files.Look(name)
-	hasBytes := !file.sharing.unfetched && !isUnfetched(n, name)
-	if !file.isTheHosts() && file.sharing.users == foldermsg.NoUsers && hasBytes { // the host need not have the bytes of a temporary file
+	if !file.isTheHosts() && file.sharing.users == foldermsg.NoUsers && !file.unfetched { // the host need not have the bytes of a temporary file
 		return false
 	}
 	usedOnHost := file.sharing.users == foldermsg.SomeUsers // then an open that has not been told of matters too
 	return slices.ContainsFunc(g.folders, func(f *folder) bool {
-		return f.held[name] > 0 && isUnfetched(n, name) || (f.held[name] > 0 || usedOnHost) && f.reachable()
+		return f.held[name] > 0 && file.unfetched || (f.held[name] > 0 || usedOnHost) && f.reachable()
 	})
-}
-
-func isUnfetched(n *node.Node, name node.Name) bool {
-	in := part.Of(n).inodes.Look(name)
-	return in != nil && in.Unfetched
 }
 
 // releaseRemoved follows the loss of a server, and so of its descriptors. No path leads the next to a file with no name.
@@ -82,7 +74,7 @@ func (g *gateway) releaseRemoved(n *node.Node, f *folder) {
 		if len(file.names) == 0 {
 			g.sever(f, name)
 		}
-		if file.removed && !isUnfetched(n, name) {
+		if file.removed && !file.unfetched {
 			g.release(n, name)
 		}
 	}
@@ -119,7 +111,7 @@ func (g *gateway) severIfReleased(f *folder, name node.Name) {
 func (g *gateway) doWithout(n *node.Node, f *folder, c *change) {
 	name := c.files[0]
 	file := g.files.Look(name)
-	givesUp := file != nil && !file.released && !isUnfetched(n, name)
+	givesUp := file != nil && !file.released && !file.unfetched
 	if neverMade := c.message.Number > f.journal.answered; givesUp || neverMade {
 		g.blameIfShared(f, name, mountRead{Mount: c.mount})
 	}

@@ -58,7 +58,7 @@ func (c *nameChange) step(t *node.Task) error {
 	}
 	if !c.done {
 		f := g.folder(c.volume.Number)
-		if c.giveUpIfKilled(t, f); !c.done {
+		if c.giveUpIfKilled(t, g, f); !c.done {
 			return g.awaitReturn(t, f, c.volume.Mount)
 		}
 	}
@@ -83,8 +83,9 @@ func (c *nameChange) step(t *node.Task) error {
 
 // giveUpIfKilled is for a change that a lost server may have made. Only the next can tell who has won the name, so no signal but a fatal
 // one ends the wait. The change then counts as made, and is a Problem if the host turns out to have come first. spec/leases is the model.
-func (c *nameChange) giveUpIfKilled(t *node.Task, f *folder) {
-	if j := &f.journal; t.Killed() && !f.reachable() && c.number > j.sent {
+// Like a Result, that overtakes nothing in the inbox.
+func (c *nameChange) giveUpIfKilled(t *node.Task, g *gateway, f *folder) {
+	if j := &f.journal; t.Killed() && !f.reachable() && c.number > j.sent && len(g.inbox) == 0 {
 		c.done, j.changes.Get(c.number).message.Awaited = true, false
 		j.awaiting = slices.DeleteFunc(j.awaiting, func(other *nameChange) bool { return other == c })
 	}
@@ -288,7 +289,7 @@ func (c *nameChange) unlink(t *node.Task, g *gateway, name node.Name, at hostNam
 	switch file.removed = nameless && file.links == 0 && file.directory == nil; {
 	case nameless && file.directory != nil:
 		g.release(t.Node, name)
-	case file.removed && !g.isShared(t.Node, name):
+	case file.removed && !g.isShared(name):
 		if f := g.folder(c.volume.Number); f.held[name] > 0 {
 			g.sever(f, name)
 		}

@@ -61,6 +61,8 @@ type hostFile struct {
 	// noRoom is likewise, and noRoomAt its change.
 	noRoom   abi.Errno
 	noRoomAt changeRef
+	// unfetched is as its home last said: see setUnfetched.
+	unfetched bool
 	// flushes counts those that have come from its home.
 	flushes uint64
 	// moving counts the changes of its names that are on their way to the host, and have yet to happen on the chip. Meanwhile it has no path.
@@ -199,7 +201,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 	in.takeRights(stat)
 	in.takeLinks(stat)
 	in.takeVersion(stat)
-	in.takeContent(stat)
+	in.takeContent(n, name, stat)
 	in.live.neverFetched = in.Unfetched
 	s.inodes.Set(name, in)
 	s.cached++

@@ -215,7 +215,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		if file := g.files.Get(name); file != nil && r.round.Len() == 0 {
 			file.sharing.users, file.sharing.behind = cmp.Or(m.Users, file.sharing.users), hasOtherBytes(file.seen.Version, m.Stat.Version)
 			// A new ctime may be all that shows a rewrite. The old bytes stay until the new ones are here.
-			doubtful := m.Stat.Links > 0 && !isUnfetched(n, name) &&
+			doubtful := m.Stat.Links > 0 && !file.unfetched &&
 				(file.sharing.presumed || file.seen.Version != m.Stat.Version && !g.unanswered(file.lastChange))
 			if (m.Silent || doubtful) && g.hasLeft(name) {
 				g.fetch(n, f, name).forOpenFile = true
