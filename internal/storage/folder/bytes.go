@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -197,7 +198,11 @@ func (a *attempt) mergeWrite(f file) (clash bool, _ error) {
 	// A page in which the host has changed nothing can be written whole, unless the host may be writing just now.
 	onlyChanged := a.Stored && (a.shared || !bytes.HasPrefix(base, host))
 	a.parts, clash = merge(a.Data, base, host, onlyChanged)
-	a.merged = true
+	if a.merged = true; a.view.inherited && a.earlier != nil { // the lost server may have made it, and the host undone it
+		clash = clash || slices.ContainsFunc(a.parts, func(p span) bool {
+			return !bytes.HasPrefix(a.Data[p.start:p.end], host[min(p.start, len(host)):min(p.end, len(host))])
+		})
+	}
 	return clash, nil
 }
 

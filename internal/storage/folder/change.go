@@ -117,7 +117,7 @@ func (a *attempt) carryOut() error {
 		a.judgeSuspects()
 	}
 	a.result.Term = cmp.Or(a.ledger.results[a.Number].Term, a.ledger.term)
-	return a.ledger.finish(a.Change, a.result)
+	return a.ledger.finish(a.Change, a.result, a.viewRecords())
 }
 
 func (a *attempt) make() error {

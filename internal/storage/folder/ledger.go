@@ -41,6 +41,7 @@ type ledger struct {
 	// left has the state in which the chip's last change left each file.
 	left     map[foldermsg.Handle]foldermsg.State
 	diverted map[foldermsg.Handle]diversion
+	views    map[foldermsg.Handle]*view
 }
 
 type ledgerHead struct {
@@ -81,6 +82,7 @@ type record struct {
 	Results  []foldermsg.Result                   `json:",omitempty"`
 	Left     map[foldermsg.Handle]foldermsg.State `json:",omitempty"`
 	Diverted map[foldermsg.Handle]diversion       `json:",omitempty"`
+	Views    map[foldermsg.Handle]*viewRecord     `json:",omitempty"`
 	// Afresh is a file whose earlier diversion has ended.
 	Afresh foldermsg.Handle `json:",omitempty"`
 }
@@ -90,7 +92,7 @@ var errReplaced = errors.New("another server has taken the folder over")
 
 func newLedger(journal uint64) *ledger {
 	return &ledger{journal: journal, results: map[uint64]foldermsg.Result{}, left: map[foldermsg.Handle]foldermsg.State{},
-		diverted: map[foldermsg.Handle]diversion{}}
+		diverted: map[foldermsg.Handle]diversion{}, views: map[foldermsg.Handle]*view{}}
 }
 
 // ledgersID names the directory of the server's ledgers. It is zero if there is none, or if that cannot be had, which beginServing reports.
@@ -172,9 +174,11 @@ func (l *ledger) takeOver(m foldermsg.Serving) error {
 	// A server that had this ledger and is not in it was lost before it made any change.
 	if l.Boot != self().boot || l.Term >= m.Term || m.Term-l.Term-1 > m.SameLedgers {
 		l.BlindThrough = m.Sent
+		clear(l.views)
 	}
 	// A chip that has been put back to a backup gives out the same numbers again.
 	maps.DeleteFunc(l.results, func(number uint64, _ foldermsg.Result) bool { return number <= m.Synced || number > m.Sent })
+	maps.DeleteFunc(l.views, func(_ foldermsg.Handle, v *view) bool { return v.last > m.Sent })
 	if l.intent != nil && l.intent.Number > m.Sent {
 		l.intent = nil
 	}
@@ -225,11 +229,15 @@ func (l *ledger) apply(r record) {
 	}
 	delete(l.diverted, r.Afresh)
 	maps.Copy(l.diverted, r.Diverted)
+	l.applyViews(r)
 }
 
 // compact writes the log anew, as one record.
 func (l *ledger) compact() error {
-	all := record{Head: &l.ledgerHead, Intent: l.intent, Left: l.left, Diverted: l.diverted}
+	all := record{Head: &l.ledgerHead, Intent: l.intent, Left: l.left, Diverted: l.diverted, Views: map[foldermsg.Handle]*viewRecord{}}
+	for handle, v := range l.views {
+		all.Views[handle] = v.record(v.changes...)
+	}
 	for _, result := range l.results {
 		all.Results = append(all.Results, result)
 	}
@@ -291,8 +299,8 @@ func (l *ledger) begun(number uint64) *intent {
 	return nil
 }
 
-func (l *ledger) finish(c foldermsg.Change, result foldermsg.Result) error {
-	r := record{Results: []foldermsg.Result{result}}
+func (l *ledger) finish(c foldermsg.Change, result foldermsg.Result, views map[foldermsg.Handle]*viewRecord) error {
+	r := record{Results: []foldermsg.Result{result}, Views: views}
 	if result.Errno == 0 {
 		r.Left = map[foldermsg.Handle]foldermsg.State{c.To.Handle: result.To}
 		r.Left[c.File.Handle] = result.File

@@ -56,6 +56,7 @@ func (c Config) InheritLedger(heir foldermsg.Serving, from Forebear, top *os.Fil
 		// With that Term, a change that has no Result counts as one that may have been made: a later server may have had other ledgers.
 		l.Term, l.intent = heir.Term, nil
 	}
+	clear(l.views) // an archive does not say whether the chip has taken other bytes since
 	l.stem = ledgerStem(dir, heir.Journal)
 	return l.compact()
 }

@@ -509,6 +509,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	s.serving, s.servingSince, s.sentBefore, s.ledger.term = true, m.Date, m.Sent, m.Term
 	s.applied, s.syncStarted, s.synced, s.syncHeard = m.Synced, m.Synced, m.Synced, m.Synced
 	s.clock.shift = m.Shift
+	s.inheritViews()
 	if err := s.setClock(ctx, m.Date, s.offered, m.KeepShift); err != nil {
 		return err
 	}
@@ -524,6 +525,7 @@ func (s *server) becomeIdle() error {
 	s.handles.close()
 	s.dropAllRemoved()
 	clear(s.ledger.left)
+	clear(s.ledger.views)
 	s.abandoned, s.guarded, s.jobsLimits = nil, nil, nil
 	s.renewGuard()
 	s.rest()

@@ -34,6 +34,8 @@ type view struct {
 	needed bool
 	// conflicted says that the user has been told of a conflict in this file.
 	conflicted bool
+	// inPlace says that a job has written among bytes of the host's. The others are as in view_record.go.
+	inPlace, recorded, inherited bool
 }
 
 // These bound all views together. A file with none is judged by its version alone.
@@ -74,6 +76,7 @@ func (a *attempt) keepView(f file) {
 		v = &view{handle: a.File.Handle}
 	} else if v != nil {
 		v.add(a.Change)
+		v.inPlace = v.inPlace || a.Op == foldermsg.Write && (a.merged || v.base != base{})
 	} else {
 		return
 	}
