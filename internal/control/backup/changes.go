@@ -89,6 +89,9 @@ func archivedTarget(t foldermsg.Target) *archive.Target {
 	if t.Content != (image.Hash{}) {
 		seen.Sha256 = t.Content[:]
 	}
+	if t.Pack != (foldermsg.Pack{}) {
+		seen.Pack, seen.PackPage = t.Pack.Name[:], t.Pack.Page
+	}
 	return &archive.Target{Path: []byte(t.Path), Handle: uint64(t.Handle), Seen: seen, Follows: t.Follows, Held: t.Held}
 }
 
@@ -98,6 +101,9 @@ func liveTarget(t *archive.Target) foldermsg.Target {
 	live.Seen.ID = liveID(seen.GetId())
 	live.Seen.Version = foldermsg.Version{Size: seen.GetSize(), Mtime: seen.GetMtime(), Ctime: seen.GetCtime()}
 	copy(live.Content[:], seen.GetSha256())
+	if copy(live.Pack.Name[:], seen.GetPack()) > 0 {
+		live.Pack.Page, live.Pack.Size = seen.GetPackPage(), uint32(seen.GetSize())
+	}
 	return live
 }
 

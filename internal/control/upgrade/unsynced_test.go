@@ -68,6 +68,17 @@ func TestAnUpgradeCarriesTheChangesThatAFolderLacks(t *testing.T) {
 	same(t, "the log", read(t, old.dir+"/log"), "firstPASS")
 }
 
+func TestAnUpgradeMergesAChangeOfAPackedFile(t *testing.T) {
+	t.Parallel()
+	old := leaveBehind(t, otherVersion(t), `for i in $(seq 10 60); do printf ..$i >"$0"/$i; done`, "hold-and-patch")
+	check(t, old.server.Kill())
+	now := old.with(thisVersion(t))
+	now.do("upgrade")
+	check(t, os.WriteFile(old.dir+"/60", []byte(".H60"), 0))
+	now.do("attach", old.job)
+	same(t, "the file", read(t, old.dir+"/60"), "JH60")
+}
+
 // If the archive had them, both chips would make them.
 func TestAnExportRefusesWhileAFolderLacksChanges(t *testing.T) {
 	t.Parallel()

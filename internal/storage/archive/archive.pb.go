@@ -888,8 +888,11 @@ type Version struct {
 	Sha256 []byte `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Target []byte `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
 	// These are known only of a live folder's files.
-	Ctime         int64   `protobuf:"zigzag64,6,opt,name=ctime,proto3" json:"ctime,omitempty"`
-	Id            *FileId `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
+	Ctime int64   `protobuf:"zigzag64,6,opt,name=ctime,proto3" json:"ctime,omitempty"`
+	Id    *FileId `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
+	// If pack is set, the store has those bytes within that file, from the start of a page. Without them a merge is a conflict.
+	Pack          []byte `protobuf:"bytes,8,opt,name=pack,proto3" json:"pack,omitempty"`
+	PackPage      uint32 `protobuf:"varint,9,opt,name=pack_page,json=packPage,proto3" json:"pack_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +974,20 @@ func (x *Version) GetId() *FileId {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *Version) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *Version) GetPackPage() uint32 {
+	if x != nil {
+		return x.PackPage
+	}
+	return 0
 }
 
 // FileId names a file on its machine.
@@ -2384,7 +2401,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04seen\x18\f \x01(\v2\x18.rookery.archive.VersionR\x04seen\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb6\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xe7\x01\n" +
 	"\aVersion\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x14\n" +
 	"\x05mtime\x18\x02 \x01(\x12R\x05mtime\x12\x12\n" +
@@ -2392,7 +2409,9 @@ const file_archive_proto_rawDesc = "" +
 	"\x06sha256\x18\x04 \x01(\fR\x06sha256\x12\x16\n" +
 	"\x06target\x18\x05 \x01(\fR\x06target\x12\x14\n" +
 	"\x05ctime\x18\x06 \x01(\x12R\x05ctime\x12'\n" +
-	"\x02id\x18\a \x01(\v2\x17.rookery.archive.FileIdR\x02id\"L\n" +
+	"\x02id\x18\a \x01(\v2\x17.rookery.archive.FileIdR\x02id\x12\x12\n" +
+	"\x04pack\x18\b \x01(\fR\x04pack\x12\x1b\n" +
+	"\tpack_page\x18\t \x01(\rR\bpackPage\"L\n" +
 	"\x06FileId\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\x04R\x06device\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x14\n" +

@@ -139,6 +139,16 @@ func main() {
 		write("/tmp/fetched", "")
 		awaitInFolder("/tmp/go")
 		must(log.WriteString("PASS"))
+	case "hold-and-patch": // the last of the files, which is fetched with its neighbours
+		var last string
+		for _, entry := range must(os.ReadDir(".")) {
+			last = entry.Name()
+			must(os.ReadFile(last))
+		}
+		file := must(os.OpenFile(last, os.O_WRONLY, 0))
+		write("/tmp/fetched", "")
+		awaitInFolder("/tmp/go")
+		must(file.WriteString("J"))
 	case "trigger":
 		await("/tmp/fetched")
 		fmt.Println("armed")
