@@ -71,6 +71,28 @@ var pastStories = map[string]callStory{
 	"a read lock after the mode forbids reading": {false, []callStep{{"job 1", "open 0 a bc"}, {"host", "open 0 a b;chmod a 0200"}, {"job 1", "lock 0 0 0"}, {"host", "lock 0 1 0"}}},
 }
 
+// pastRoughStories are the same for stories that move among kernels.
+var pastRoughStories = map[string]callStory{
+	"an earlier job's file is opened, removed and written": {false, []callStep{
+		{"job 1", "cpu 0;put a wc 1 5 0;cpu 1;put b wc 1 5 0;cpu 2;put c wc 1 5 0"}, {who: "job 1"}, {"host", "sleep 100"},
+		{"job 1", "open 0 a w;open 1 b w;open 2 c w;remove a;remove b;remove c;write 0 2 1;write 1 2 1;write 2 2 1"}, {who: "job 1"}}},
+}
+
+// roughened has the jobs move among three kernels, and adds steps of "server".
+func (s callStory) roughened(random *rand.Rand) callStory {
+	rough := callStory{overlaps: s.overlaps}
+	for _, step := range s.steps {
+		if luck := random.IntN(40); luck < 4 {
+			rough.steps = append(rough.steps, callStep{"server", [...]string{"kill", "kill", "kill", "pause"}[luck]})
+		}
+		if step.who != "host" && step.calls != "" {
+			step.calls = fmt.Sprintf("cpu %d;%s", random.IntN(3), step.calls)
+		}
+		rough.steps = append(rough.steps, step)
+	}
+	return rough
+}
+
 var plainCalls = []string{
 	"put {file} wct {byte} {size} 0", "put {file} wct {byte} {size} 0", "put {file} wca {byte} {size} 0", "put {file} wc {byte} {size} {offset}",
 	"cat {file}", "cat {file}", "stat {file}", "tree . {depth}", "remove {file}", "rename {file} {file} {how}",

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -36,9 +37,7 @@ var fileSystems = map[string]struct {
 // The host and two jobs take turns at one folder, and three native programs do the same beside it. Every answer must be the same.
 func TestRandomCallsComeOutAsOnLinux(t *testing.T) {
 	t.Parallel()
-	root := t.TempDir()
-	onHost(t, root, fmt.Sprintf("chmod 755 . ..; cp %s .; cp %s guest; cp %s native",
-		rookery(t).Path, compile(t, crossCompiler, "testdata/caller.c"), compile(t, "gcc", "testdata/caller.c")))
+	root := playersPrograms(t)
 	for name, uid := range map[string]int{"this user": os.Geteuid(), "another user": 4321} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -60,10 +59,29 @@ func TestRandomCallsComeOutAsOnLinux(t *testing.T) {
 	}
 }
 
+// The same, with jobs that go from kernel to kernel, and a server that is killed and paused.
+func TestRandomCallsComeOutAsOnLinuxThroughLostServers(t *testing.T) {
+	t.Parallel()
+	p, stories := newPlayer(t, playersPrograms(t), os.Geteuid()), maps.Clone(pastRoughStories)
+	for seed := *firstStory; seed < *firstStory+*callStories; seed++ {
+		random := rand.New(rand.NewPCG(seed, 0))
+		stories[fmt.Sprint(seed)] = drawCalls(random).roughened(random)
+	}
+	p.playEach(t, t.TempDir(), stories)
+}
+
+func playersPrograms(t *testing.T) string {
+	root := t.TempDir()
+	onHost(t, root, fmt.Sprintf("chmod 755 . ..; cp %s .; cp %s guest; cp %s native",
+		rookery(t).Path, compile(t, crossCompiler, "testdata/caller.c"), compile(t, "gcc", "testdata/caller.c")))
+	return root
+}
+
 // A player is a user who has a chip. programs has rookery, and both builds of caller.c.
 type player struct {
 	uid            int
 	programs, home string
+	killed         int // the last server that was
 }
 
 func newPlayer(t *testing.T, programs string, uid int) *player {
@@ -101,6 +119,10 @@ func (p *player) playAll(t *testing.T, disk string) {
 		// Each user and each file system get stories of their own.
 		stories[fmt.Sprint(seed)] = drawCalls(rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(t.Name()))))))
 	}
+	p.playEach(t, disk, stories)
+}
+
+func (p *player) playEach(t *testing.T, disk string, stories map[string]callStory) {
 	for name, story := range stories {
 		t.Run(name, func(t *testing.T) {
 			if steps, difference := p.play(t, disk, story); difference != "" {
@@ -125,6 +147,10 @@ func (p *player) play(t *testing.T, disk string, story callStory) (steps int, di
 		}
 	}()
 	for i, step := range story.steps {
+		if step.who == "server" {
+			p.harmServer(t, step.calls, top, callers)
+			continue
+		}
 		pair, begun := callers[step.who]
 		if !begun {
 			pair = p.begin(t, top, step.who, story.overlaps)
@@ -142,6 +168,45 @@ func (p *player) play(t *testing.T, disk string, story callStory) (steps int, di
 		}
 	}
 	return 0, ""
+}
+
+// harmServer kills the server, or pauses it for longer than the chip trusts its cache.
+// By the contract, an open file is lost if it is off its path while there is no server. So the server is only paused while
+// a job has such a file, and after a kill the story waits until the next has served each job.
+func (p *player) harmServer(t *testing.T, how, top string, callers map[string][2]*caller) {
+	var chip struct {
+		Server int `json:"folder_server"`
+	}
+	must(0, json.Unmarshal([]byte(run(t, p.rookery(t, "status", "--json"))), &chip))(t)
+	for who, pair := range callers {
+		if who != "host" && hasLeftFile(t, pair[1].cmd.Process.Pid, top+"/linux/above/folder") {
+			how = "pause"
+		}
+	}
+	if chip.Server == 0 || chip.Server == p.killed {
+		return
+	} else if how == "kill" {
+		p.killed = chip.Server
+		must(0, rig.Signal(chip.Server, syscall.SIGKILL))(t)
+		for who, pair := range callers {
+			if who != "host" {
+				expect(t, "the folder of "+who, pair[0].ask("stat ."), pair[1].ask("stat ."))
+			}
+		}
+	} else {
+		time.AfterFunc(1200*time.Millisecond, must(rig.Pause(chip.Server))(t))
+	}
+}
+
+// hasLeftFile reports whether a process uses a file of a story's that is no longer in its folder.
+func hasLeftFile(t *testing.T, pid int, folder string) bool {
+	uses := onHost(t, fmt.Sprint("/proc/", pid), "readlink cwd fd/*; cat maps")
+	for line := range strings.Lines(uses) {
+		if strings.Contains(line, "/linux/") && (!strings.Contains(line, folder) || strings.Contains(line, "(deleted)")) {
+			return true
+		}
+	}
+	return false
 }
 
 // begin starts one of the story's programs, and its twin on Linux.

@@ -4,6 +4,7 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
@@ -94,6 +95,13 @@ static int flags_of(const char *letters) {
 	return all;
 }
 
+// On a chip, that is a kernel, where the files that it then makes are homed.
+static void move_to(long cpu) {
+#ifdef __riscv
+	if (sched_setaffinity(0, sizeof cpu, (cpu_set_t *)&(long){1L << cpu})) gave(-1);
+#endif
+}
+
 #define CALL(name) else if (strcmp(word[0], name) == 0)
 #define TIMES(seconds) ((struct timespec[]){{seconds, 5}, {seconds, 7}})
 
@@ -146,6 +154,7 @@ static void call(char **word, long *n) {
 	CALL("setxattr") gave(setxattr(word[1], word[2], filled(n[3], 1), 1, 0));
 	CALL("getxattr") { if (gave(getxattr(word[1], word[2], buffer, 1))) show_bytes(1); }
 	CALL("removexattr") gave(removexattr(word[1], word[2]));
+	CALL("cpu") move_to(n[1]);
 	CALL("sleep") gave(usleep(n[1] * 1000));
 	CALL("tree") show_tree(word[1], n[2]);
 	else exit(2);
