@@ -34,6 +34,6 @@ A wrong guess was that the store was all of it. Half of what packs left was the 
 ## What it costs
 - Equal files that come in different company are stored twice, and a file that is in use keeps its whole pack, of up to 4 MiB.
 - A pack that is lost cannot be made again from one file. Its files get new versions, and are fetched anew.
-- An archive has only a file's own hash. So after an upgrade, a change that must be merged with one of the host's lacks its base, and is a conflict.
+- An archive had only a file's own hash, so after an upgrade a change that had to be merged lacked its base. It now [names the pack too](bugs/cf2-a-new-server-has-no-view.md).
 
 There is no switch, since a server has no board of them.

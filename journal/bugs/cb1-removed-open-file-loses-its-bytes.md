@@ -14,3 +14,4 @@ Sixteen short scripts had passed first, since a job with a folder starts on the 
 **Cost** A flag in that answer.
 
 **Not looked into** A removal that overtakes the answer, and the three other callers of `isUnfetched`, which follow a lost server or a refused change and have the same blind spot. The new flag cannot simply serve them: a guest's truncation leaves it set, and `doWithout` would then let the host's version replace the chip's.
+All of those were real, and [cf1](cf1-the-gateway-guesses-who-has-the-bytes.md) has replaced the flag.

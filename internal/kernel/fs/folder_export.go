@@ -63,7 +63,7 @@ type tellPart struct {
 }
 
 func (r *tellPart) Serve(t *node.Task) (any, error) {
-	g, name := gatewayPart.Of(t.Node), fileFor(r.asked.File)
+	g, name := gatewayPart.Of(t.Node), fileOf(r.asked.File)
 	var answer foldermsg.Part
 	if r.ask.Begun() || g.files.Look(name) != nil {
 		var err error
@@ -77,11 +77,6 @@ func (r *tellPart) Serve(t *node.Task) (any, error) {
 	}
 	t.Node.TellClient(r.peer, answer)
 	return nil, nil
-}
-
-// fileFor undoes handleFor.
-func fileFor(h foldermsg.Handle) node.Name {
-	return node.Name{Home: node.ID(uint16(h)), Serial: uint64(h >> 16)}
 }
 
 // readPart is answered by a file's home, with a foldermsg.Part that has no Path.
