@@ -88,3 +88,7 @@ Each change that comes soon after the last now doubles how long the weights stan
 Rule 6 of [provisional entries](provisional-entries.md) is there because a seat syncs an entry before it has proof of its causes. If it keeps the entry in memory until then, no disk ever has one that is not proven, and recoveries stay as they are and ask nobody.
 Execution still takes R for a trip. But commits then follow at R + 2S, and execution can be ahead of them only by what is in flight. It also needs 16 to 20 vouches for each batch, where the bound above sends none.
 Since even that bound is over the cliff on the machines that the rule was meant for, it was neither modelled nor built.
+
+## A second question for real machines
+Those figures are worse than 6d5399bb's, which were from other machines. With hosts as processes the trip is under the cliff for both, and no host is slower than another, so they cannot say which is to blame.
+**In turn on the same 16 machines, does today's code make less of the day than 6d5399bb, and what reasons do the take-overs give?** Then: what does a host that is cut off cost, and does one tree scale from 4 hosts to 16?
