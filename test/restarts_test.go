@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -124,4 +125,24 @@ func TestFourKernelsOnThreeHostsAreRefused(t *testing.T) {
 		running = append(running, begin(t, on(t, host, "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i))))
 	}
 	running[0].ends(125, "no majority would survive")
+}
+
+func TestAHostWithAnEmptyStateFolderServesItsFoldersAgain(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	c := (&cluster{t: t, home: rookery(t), flags: []string{"--image", imageName}}).found(3, threeKernels)
+	kept, replaced := t.TempDir(), t.TempDir()
+	var jobs []string
+	for _, dir := range []string{kept, replaced} {
+		jobs = append(jobs, strings.TrimSpace(run(t, on(t, c.hosts[2], "exec", "--detach", "--dir", dir, "sh", "-c", echoWord))))
+		awaitFile(t, dir+"/log", "begun\n")
+	}
+	c.stop(2)
+	must(0, errors.Join(os.RemoveAll(c.hosts[2].State), os.Rename(replaced, t.TempDir()+"/moved"), os.Mkdir(replaced, 0o700)))(t)
+	onHost(t, replaced, "mkdir d; echo wrong >d/word")
+	c.start(2).awaitSaid("ready")
+	expectLive(t, kept)
+	run(t, on(t, c.hosts[2], "attach", jobs[0]))
+	c.await(0, `(?m)^`+jobs[1]+`\s.*blocked`, "jobs")
+	expect(t, "another directory at a folder's path", onHost(t, replaced, "ls"), "d\n")
 }

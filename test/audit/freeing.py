@@ -40,24 +40,14 @@ class Sleeper:
         """Waits until the job has made path, or has ended."""
         while not await self._sh(f"ls -d {path}"):
             status, out, _ = await self._machine().ask("jobs", "--json")
-            if status == 0:
-                if not (job := next((j for j in json.loads(out) or [] if self.place in j["args"] and j.get("status") is None), None)): return
-                if job.get("waits_for") == "folder": await self._bring_folder_back()
+            if status == 0 and not any(self.place in j["args"] and j.get("status") is None for j in json.loads(out) or []): return
             await asyncio.sleep(0.2)
-
-    async def _bring_folder_back(self):
-        """Only a host's state folder says which folders it serves. If that has been lost, the job waits for an `attach`. Otherwise it needs none."""
-        if self.home.states_lost == self.states_lost or self.client and self.client.returncode is None: return
-        if glob.glob(f"{self.home.state}/folders/*-{os.stat(self.folder).st_ino:x}-*"): return  # an old copy that has it
-        self.rig.history.note("forgotten folder", place=self.place, machine=self.home.name)
-        self.client = await self.home.client("attach", self.job)
 
     async def start(self, kernel=-1, files=0):
         """Returns None if a fault has kept the job from starting."""
         top, program = f"{self.rig.root}/{os.path.basename(self.place)}", open(f"{os.environ['SLIM']}/sleeper", "rb").read()
         self.data, at = [random.randbytes(SIZE) for _ in range(1 + files)], program.index(b"the ballast begins here")
         self.program, self.home = program[:at] + self.data[0] + program[at + SIZE:], self._machine()
-        self.states_lost, self.client = self.home.states_lost, None
         self.folder, names = f"{top}/folder", {f"f{n}": data for n, data in enumerate(self.data[1:])}
         save(self.folder, names), save(top, {"program": self.program}), os.chmod(f"{top}/program", 0o755)
         status, out, _ = await self.home.ask("exec", "--detach", *["--dir", self.folder] * bool(files), f"{top}/program", self.place, kernel, *names)
@@ -70,7 +60,7 @@ class Sleeper:
         return self
 
     async def wake(self, **tags):
-        id = self.rig.history.begin("sleeper", place=self.place, machine=self.home.name, files=len(self.data) - 1, censuses=self.rig.censuses - self.censuses,
+        id = self.rig.history.begin("sleeper", place=self.place, files=len(self.data) - 1, censuses=self.rig.censuses - self.censuses,
                                     right="".join(f"{zlib.adler32(data)}\n" for data in self.data), **tags)
         await self._sh(f"touch {self.place}/go"), await self._await(f"{self.place}/sums")
         out = await self._sh(f"cat {self.place}/sums")

@@ -1,11 +1,9 @@
 package chip
 
 import (
-	"bytes"
 	"context"
 	"encoding/gob"
 	"errors"
-	"fmt"
 	"log"
 	"net"
 	"os"
@@ -21,7 +19,6 @@ import (
 
 	"rookery/internal/control/chip/process"
 	"rookery/internal/kernel/fs/foldermsg"
-	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/folder"
 	"rookery/internal/storage/hostfile"
@@ -33,9 +30,7 @@ import (
 // It gets a folderReply, and then a folder.Report now and then. It keeps the connection open for as long as it wants the folder served, and sends
 // one more byte if its job has ended by then.
 //
-// The server opens no path that a client or a job names. But descriptors do not outlive it, and a detached job has no client
-// to send them again. So it notes where Linux says that each folder is, and the next server takes that up only if it finds
-// the very same directory there.
+// The server opens no path that a client or a job names: see folder_records.go.
 
 const (
 	folderSocket = "folders.socket" // in processes/
@@ -57,12 +52,6 @@ type folderReply struct {
 	Failure      string
 	OtherAccount bool
 	NotServed    bool
-}
-
-// A folderRecord is a file in folders/.
-type folderRecord struct {
-	Offer folder.Offer
-	Top   folder.Top
 }
 
 // A folderSite is where a folder server has its files.
@@ -131,6 +120,8 @@ type folderService struct {
 	site   folderSite
 	pool   *folder.Pool
 	limits *recentLimits
+	// shelves each have all its folderRecords.
+	shelves []recordShelf
 	// vacated is nudged when a client or a folder has gone.
 	vacated chan struct{}
 
@@ -142,15 +133,15 @@ type folderService struct {
 
 // newFolderService takes over the folders of the site's last server.
 func (c *Chip) newFolderService(site folderSite, config folder.Config) *folderService {
-	s := &folderService{chip: c, site: site, limits: &recentLimits{chip: c}, vacated: make(chan struct{}, 1)}
+	s := &folderService{chip: c, site: site, limits: &recentLimits{chip: c}, shelves: c.recordShelves(site), vacated: make(chan struct{}, 1)}
 	config.Began, config.Ended = s.recordFolder, s.forgetFolder
 	s.pool = folder.NewPool(config)
-	records, _ := os.ReadDir(site.records) // without them, the folders are out of reach until `attach`
-	s.clients = len(records)
-	for _, record := range records {
+	names := s.recordNames()
+	s.clients = len(names)
+	for _, name := range names {
 		go func() {
 			defer s.leave()
-			s.resumeFolder(filepath.Join(site.records, record.Name()))
+			s.resumeFolder(name)
 		}()
 	}
 	return s
@@ -316,69 +307,4 @@ func receiveDescriptors(conn *net.UnixConn) (dir, mounts *os.File, _ error) {
 		return nil, nil, err
 	}
 	return os.NewFile(uintptr(fds[0]), "a client's folder"), os.NewFile(uintptr(fds[1]), "its mounts"), nil
-}
-
-func (s folderSite) recordPath(f foldermsg.Folder) string {
-	return filepath.Join(s.records, fmt.Sprintf("%x-%x-%x-%x", f.Account, f.Top.Device, f.Top.Inode, f.Top.Birth))
-}
-
-func (s *folderService) recordFolder(o folder.Offer, top folder.Top) {
-	if o.Folder.Sparse { // each of its jobs has a client, which offers it again
-		return
-	}
-	var text bytes.Buffer
-	err := gob.NewEncoder(&text).Encode(folderRecord{o, top})
-	if old, _ := os.ReadFile(s.site.recordPath(o.Folder)); err == nil && !bytes.Equal(old, text.Bytes()) {
-		_ = os.Mkdir(s.site.records, 0o700) // if it is missing still, the write says so
-		if s.chip.Durability == hostnet.Power {
-			err = errors.Join(hostfile.Write(s.site.recordPath(o.Folder), text.Bytes()), hostfile.SyncDir(filepath.Dir(s.site.records)))
-		} else {
-			err = replaceFile(s.site.recordPath(o.Folder), text.String())
-		}
-	}
-	if err != nil {
-		log.Printf("the next server will not find %s until a client attaches: %v", top.Path, err)
-	}
-}
-
-func (s *folderService) forgetFolder(f foldermsg.Folder, failure error) {
-	defer s.nudge()
-	if failure != nil && !errors.As(failure, new(folder.GoneError)) {
-		log.Print(failure)
-		return
-	}
-	os.Remove(s.site.recordPath(f))
-}
-
-// resumeFolder serves a folder that an earlier server had, until the chip says that no job has it.
-func (s *folderService) resumeFolder(path string) {
-	var record folderRecord
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(text)).Decode(&record)
-	}
-	if err == nil {
-		err = record.share(s.pool, s.chip.folderAccount())
-	}
-	if err != nil {
-		log.Printf("the folder %q is out of reach until a client attaches: %v", record.Top.Path, err)
-		os.Remove(path)
-	}
-}
-
-func (r folderRecord) share(pool *folder.Pool, own foldermsg.Account) error {
-	dir, err := r.Top.Reopen()
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if now, _ := folder.Identify(dir, r.Top.ID); r.Offer.Folder.Account.IsSpareOf(own) && !now.View.Serves(r.Offer.View) { // after a reboot no mount is the same
-		return errors.New("its client had other mounts there")
-	}
-	share, err := pool.Share(context.Background(), dir, r.Offer, func(folder.Report) {})
-	if err != nil {
-		return err
-	}
-	share.Close()
-	return nil
 }

@@ -105,13 +105,18 @@ var sweepLedgers sync.Once
 // abandoned is the age at which the files of a server that was killed are removed.
 const abandoned = 30 * 24 * time.Hour
 
-// removeAbandonedLedgers removes those of servers that were killed long ago.
+// removeAbandonedLedgers removes those of servers that were killed long ago, and their folderRecords.
 func removeAbandonedLedgers(dir string) {
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
 		stem, isLog := strings.CutSuffix(filepath.Join(dir, e.Name()), ".log")
 		info, err := e.Info()
-		if isLog && err == nil && time.Since(info.ModTime()) > abandoned {
+		if err != nil || time.Since(info.ModTime()) <= abandoned {
+			continue
+		}
+		if strings.HasPrefix(e.Name(), recordPrefix) {
+			os.Remove(filepath.Join(dir, e.Name()))
+		} else if isLog {
 			os.Remove(stem + ".witness") // a link that a server has left by dying in an unlink or a link
 			os.Remove(stem + ".term")
 			os.Remove(stem + ".log")

@@ -63,11 +63,7 @@ const fewestCores = 8
 
 func (c *Chip) kernelConfig() node.Config {
 	cfg := node.Config{Image: c.Image, Pace: c.Pace, UserCounters: c.UserCounters, LeastMoves: c.LeastMoves, ManyHosts: len(c.Hosts) > 1, JobBase: c.JobBase}
-	identity := c.Birth
-	if len(c.Founders) > 0 {
-		identity = c.Founders[0]
-	}
-	hash := image.Sum([]byte("boot " + identity))
+	hash := image.Sum([]byte("boot " + c.Name()))
 	// No program on Linux finds an uptime of 0, and some check that.
 	cfg.Booted, cfg.BootID = max(0, c.Booted-node.Second), [16]byte(hash[:])
 	if len(c.Hosts) == 0 { // hosts may differ, and come and go
