@@ -165,6 +165,12 @@ type Voucher interface {
 	Vouch()
 }
 
+// A Timed Machine tells the host when its guests come to certain calls. A replay comes to them again, later.
+type Timed interface {
+	// KnowReplays comes before Load and Apply. replays reports whether the window may have been run before. Nothing of the machine's may depend on it.
+	KnowReplays(replays func() bool)
+}
+
 // A Check says whether a file is to be taken as readable. The answer is the same on every replay, and for the rest of the window.
 type Check func(file [32]byte) bool
 

@@ -38,7 +38,8 @@ func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 	recorder := stamp.Recorder(c.stampsPath(), instance.Date)
 	return func(id int, send machine.Send) machine.Machine {
 		k := kernel.New(cfg, id, host, send)
-		k.Node().Stamp = recorder
+		n := k.Node()
+		n.Stamp = func(args [4]uint64, messages uint64) { recorder(args, messages, n.Replays != nil && n.Replays()) }
 		return k
 	}
 }

@@ -53,7 +53,7 @@ func (s *Stamps) Waits(ctx context.Context) (waits []stamp.Wait, missing int, er
 			waits = append(waits, w)
 		}
 	})
-	return stamp.Earliest(waits), missing, context.Cause(ctx)
+	return stamp.Earliest(waits, missing == 0), missing, context.Cause(ctx)
 }
 
 // askAll gives take one outcome at a time, and counts the hosts that failed.

@@ -29,17 +29,22 @@ type record struct {
 	Name   [16]byte
 	Ticket uint64
 	Due    int64 // when the wait began, or 0 if a nameless record with this ticket says
-	// Messages is how many the kernel had sent.
-	Messages uint64
+	// Messages is how many the kernel had sent. It wraps round.
+	Messages uint32
+	Replayed bool
+	_        [3]byte
 	Time     int64
 }
 
 // Recorder returns the function that takes an instance's stamp calls. They are kept only while dir exists.
 // Each is written at once, so that a kill loses none. date is the clock from which the instance gives its kernels
 // the time, so the length of a wait does not depend on what the host's own clock shows.
-func Recorder(dir string, date func() int64) func(args [4]uint64, messages uint64) {
+func Recorder(dir string, date func() int64) func(args [4]uint64, messages uint64, replayed bool) {
 	f := &file{path: filepath.Join(dir, strconv.Itoa(os.Getpid())), fd: -1}
-	return func(args [4]uint64, messages uint64) {
+	return func(args [4]uint64, messages uint64, replayed bool) {
+		if messages = uint64(uint32(messages)); replayed {
+			messages |= 1 << 32
+		}
 		b := make([]byte, 0, 48)
 		for _, word := range [...]uint64{args[0], args[1], args[2], args[3], messages, uint64(date())} {
 			b = binary.LittleEndian.AppendUint64(b, word)
@@ -99,6 +104,8 @@ type Wait struct {
 	// Messages is how many the caller's kernel sent meanwhile. It means something only for a call that
 	// had no due time, and that ended on the kernel where it began.
 	Messages int64
+	// Replayed says that it was timed in a replay. That is right only if no instance had come to the call before.
+	Replayed bool
 }
 
 // Read returns the waits that the instances have recorded in dir, in no order. A replay stamps a
@@ -137,7 +144,7 @@ func Read(dir string) ([]Wait, error) {
 		if ok {
 			waits = append(waits, Wait{
 				Ticket: ticket, Name: string(bytes.TrimRight(end.Name[:], "\x00")), End: time.Unix(0, end.Time),
-				Length: time.Duration(end.Time - start.Time), Messages: int64(end.Messages - start.Messages),
+				Length: time.Duration(end.Time - start.Time), Messages: int64(int32(end.Messages - start.Messages)), Replayed: start.Replayed || end.Replayed,
 			})
 		}
 	}
@@ -145,9 +152,11 @@ func Read(dir string) ([]Wait, error) {
 }
 
 // Earliest drops the waits that are only replays of others. Read does so for one host, and a backup replays on another.
-func Earliest(waits []Wait) []Wait {
+// Unless the waits are complete, any replay may be that of one which is missing.
+func Earliest(waits []Wait, complete bool) []Wait {
 	slices.SortFunc(waits, func(a, b Wait) int { return cmp.Or(cmp.Compare(a.Ticket, b.Ticket), a.End.Compare(b.End)) })
-	return slices.CompactFunc(waits, func(a, b Wait) bool { return a.Ticket == b.Ticket })
+	waits = slices.CompactFunc(waits, func(a, b Wait) bool { return a.Ticket == b.Ticket })
+	return slices.DeleteFunc(waits, func(w Wait) bool { return w.Replayed && !complete })
 }
 
 // Count returns how many stamp calls the instances have recorded in dir so far, replays included.

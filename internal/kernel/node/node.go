@@ -112,6 +112,8 @@ type Host struct {
 	Switches *tuning.Board
 	// Stamp, if not nil, is told of each stamp call. Nothing comes back: see package stamp.
 	Stamp func(args [4]uint64, messages uint64)
+	// Replays, if not nil, is for Stamp alone: see machine.Timed.
+	Replays func() bool
 }
 
 // CanRead reports whether a call may begin to use an immutable file. If not, every copy of that is lost, and the call fails with EIO.
