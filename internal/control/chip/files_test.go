@@ -120,6 +120,10 @@ func TestAJobWaitsForHostsThatAreStarting(t *testing.T) {
 	if _, err := chips[0].Files().secureElsewhere(t.Context(), []image.Hash{noise(t, chips[0], 1)}); !isUnreachable(err) {
 		t.Errorf("the error is not one that is tried again: %v", err)
 	}
+	laptop := outsider(t, chips[0])
+	if err := laptop.Files().push(t.Context(), []image.Hash{noise(t, laptop, 1)}); !isUnreachable(err) {
+		t.Errorf("from outside, the error is not one that is tried again: %v", err)
+	}
 }
 
 // Two hosts with one store are one copy.

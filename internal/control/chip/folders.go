@@ -171,12 +171,17 @@ func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	if err != nil {
 		return err
 	}
-	if c.chip.hasLostOwnHost() {
-		outside := *c.chip
-		outside.Here, outside.Entry = hostnet.Outside, c.chip.Here
-		return outside.Files().Secure(ctx, trees...)
+	// A job that runs would take a failure for its file's own, so no cut is too long for it.
+	for {
+		chip := c.chip
+		if chip.hasLostOwnHost() {
+			chip = new(*c.chip)
+			chip.Here, chip.Entry = hostnet.Outside, c.chip.Here
+		}
+		if err := chip.Files().Secure(ctx, trees...); !isUnreachable(err) || ctx.Err() != nil {
+			return err
+		}
 	}
-	return c.chip.Files().Secure(ctx, trees...)
 }
 
 // spareTurn keeps this process's fetches from meeting at the spare's own lock, which is tried only every 33 ms.

@@ -108,10 +108,8 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *hostnet.Pas
 		return
 	case c.owner == nil && e.Verb == down && o.isFor(e.Identity):
 		err = c.Exclusively(c.processes().MarkDown) // it has no instances yet, and will start none
-	case c.owner == nil && (e.Verb == bring || e.Verb == pull || e.Verb == mendCopies): // the caller waits for it, as for one that is yet to listen
-		err = unreachableError{errors.New("it is still starting")}
-	case c.owner == nil:
-		err = errors.New("it has not joined the chip yet")
+	case c.owner == nil: // the caller waits for it, as for one that is yet to listen
+		err = unreachableError{errors.New("it has not joined the chip yet")}
 	case e.Identity != c.Instances().Identity:
 		err = errors.New("it belongs to another chip")
 	case e.Verb == enter || e.Verb == drain:
@@ -138,7 +136,7 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *hostnet.Pas
 		stop()
 	}
 	if err != nil {
-		answer.Error, answer.Unreachable = err.Error(), isUnreachable(err)
+		answer.Error, answer.Unreachable = err.Error(), isUnreachable(err) || ctx.Err() != nil // a host that is stopping is as good as gone
 	}
 	_ = json.NewEncoder(conn).Encode(answer) // the caller notices
 }
