@@ -85,6 +85,7 @@ func TestABadCustomInstructionIsNamedWithItsKey(t *testing.T) {
 		{"peek", "poke", `"poke", routine "routines": it has no function of that name`},
 		{"peek", "keep", "can only read its own file"},
 		{"peek", "endless", "does not return"},
+		{"peek", "pauses", "does not return"},
 		{"peek", "calls", "has a system call"},
 	} {
 		if _, err := load(c[0], c[1]); err == nil || !strings.Contains(err.Error(), c[2]) {

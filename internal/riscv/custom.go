@@ -115,11 +115,16 @@ func (s *routineSpace) call(operands [3]uint64) (result, steps uint64, _ error) 
 	r.X[RA], r.X[SP], r.X[globalPointer] = routineEnd, routineEnd, s.GlobalPointer
 	copy(r.X[firstArgument:], operands[:])
 	clear(s.stack[:])
-	steps, trap := s.view.core.Run(s.view, &r, MaxRoutineSteps)
+	trap := Trap{Cause: Pause}
+	for trap.Cause == Pause && steps < MaxRoutineSteps { // a hint, and there is nobody to wait for
+		var more uint64
+		more, trap = s.view.core.Run(s.view, &r, MaxRoutineSteps-steps)
+		steps += more
+	}
 	switch {
 	case r.PC == routineEnd:
 		return r.X[firstArgument], steps, nil
-	case trap.Cause == Budget:
+	case trap.Cause == Budget || trap.Cause == Pause:
 		return 0, steps, fmt.Errorf("does not return within %d instructions", MaxRoutineSteps)
 	case trap.Cause == Fault || trap.Cause == Misaligned:
 		return 0, steps, fmt.Errorf("cannot access %#x at %#x: it can only read its own file, and write %d bytes of stack", trap.Addr, r.PC, PageSize)

@@ -8,8 +8,11 @@ uint64_t leftover(uint64_t rs1) {
     return found;
 }
 
+#define PAUSE() __asm__ volatile(".insn i 0x0f, 0, x0, x0, 0x010")
+
 uint64_t count_down(volatile uint64_t rs1) {
-    while (rs1 > 0) rs1--;
+    for (; rs1 > 0; rs1--)
+        if (rs1 % 256 == 0) PAUSE();
     return 7;
 }
 
@@ -21,5 +24,7 @@ uint64_t keep(uint64_t rs1) {
 }
 
 void endless(void) { for (;;) {} }
+
+void pauses(void) { for (;;) PAUSE(); }
 
 void calls(void) { __asm__ volatile("ecall"); }
