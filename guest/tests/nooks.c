@@ -10,6 +10,7 @@
 #include <linux/unix_diag.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -171,4 +172,53 @@ MOUNT_CASE(tracer_sees_a_senders_user_as_the_tracee_does) {
     OK(ptrace(PTRACE_GETSIGINFO, child, 0, &info)), OK(ptrace(PTRACE_DETACH, child, 0, 0));
     CHECK(info.si_pid == child && info.si_uid == 65534);
     EXITS(child, 0);
+}
+
+CASE(the_policy_for_memory_errors_is_inherited) {
+    CHECK_EQ(prctl(PR_MCE_KILL_GET, 0, 0, 0, 0), PR_MCE_KILL_DEFAULT);
+    OK(prctl(PR_MCE_KILL, PR_MCE_KILL_SET, PR_MCE_KILL_LATE, 0, 0));
+    CHECK_ERR(prctl(PR_MCE_KILL, PR_MCE_KILL_SET, 3, 0, 0), EINVAL);
+    CHECK_ERR(prctl(PR_MCE_KILL, PR_MCE_KILL_CLEAR, 1, 0, 0), EINVAL);
+    CHECK_ERR(prctl(PR_MCE_KILL_GET, 1, 0, 0, 0), EINVAL);
+    EXITS(CHILD(1, CHECK_EQ(prctl(PR_MCE_KILL_GET, 0, 0, 0, 0), PR_MCE_KILL_LATE)), 0);
+    OK(prctl(PR_MCE_KILL, PR_MCE_KILL_CLEAR, 0, 0, 0));
+    CHECK_EQ(prctl(PR_MCE_KILL_GET, 0, 0, 0, 0), PR_MCE_KILL_DEFAULT);
+}
+
+CASE(a_file_in_memory_has_no_extents) {
+    const unsigned long fiemap = 0xc020660b;
+    char request[32] = "";
+    CHECK_ERR(ioctl(OK(memfd_create("file", 0)), fiemap, request), EOPNOTSUPP);
+    CHECK_ERR(ioctl(-1, fiemap, request), EBADF);
+}
+
+CASE(a_datagram_carries_its_options_and_its_destination) {
+    struct sockaddr_in at = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int in = OK(socket(AF_INET, SOCK_DGRAM, 0)), out = OK(socket(AF_INET, SOCK_DGRAM, 0)), wanted[] = {IP_RECVOPTS, IP_RETOPTS, IP_RECVORIGDSTADDR};
+    char options[44] = "\1\1\0\7\7";
+    socklen_t size = sizeof options;
+    OK(bind(in, (void *)&at, sizeof at)), OK(getsockname(in, (void *)&at, &(socklen_t){sizeof at})), OK(connect(out, (void *)&at, sizeof at));
+    for (int i = 0; i < 3; i++) OK(setsockopt(in, IPPROTO_IP, wanted[i], &(int){1}, sizeof(int)));
+    CHECK_ERR(setsockopt(out, IPPROTO_IP, IP_OPTIONS, options, 41), EINVAL);
+    CHECK_ERR(setsockopt(out, IPPROTO_IP, IP_OPTIONS, "\7\1", 2), EINVAL);
+    OK(setsockopt(out, IPPROTO_IP, IP_OPTIONS, options, 5));
+    OK(getsockopt(out, IPPROTO_IP, IP_OPTIONS, options, &size));
+    CHECK(size == 8 && !memcmp(options, "\1\1\0\0\0\0\0", 8));
+    on_cpu(1);
+    for (int with = 1; with >= 0; with--) {
+        struct cmsghdr control[8];
+        struct msghdr m = {.msg_control = control, .msg_controllen = sizeof control};
+        OK(send(out, "", 0, 0)), OK(recvmsg(in, &m, 0));
+        struct cmsghdr *c = CMSG_FIRSTHDR(&m);
+        if (with) {
+            CHECK(c->cmsg_type == IP_RECVOPTS && c->cmsg_len == CMSG_LEN(8) && !memcmp(CMSG_DATA(c), options, 8));
+            c = CMSG_NXTHDR(&m, c);
+            CHECK(c->cmsg_type == IP_RETOPTS && c->cmsg_len == CMSG_LEN(0));
+            c = CMSG_NXTHDR(&m, c);
+        }
+        CHECK(c->cmsg_type == IP_ORIGDSTADDR && c->cmsg_len == CMSG_LEN(sizeof at) && !memcmp(CMSG_DATA(c), &at, sizeof at));
+        OK(setsockopt(out, IPPROTO_IP, IP_OPTIONS, NULL, 0));
+    }
+    OK(getsockopt(out, IPPROTO_IP, IP_OPTIONS, options, &size));
+    CHECK_EQ(size, 0);
 }

@@ -85,10 +85,12 @@ const RWH_WRITE_LIFE_EXTREME = 5
 // Commands of ioctl that are not for one kind of file.
 const (
 	FIONREAD = 0x541b
-	FIONBIO  = 0x5421
-	FIOASYNC = 0x5452
-	FIONCLEX = 0x5450
-	FIOCLEX  = 0x5451
+
+	FS_IOC_FIEMAP = 0xc020660b
+	FIONBIO       = 0x5421
+	FIOASYNC      = 0x5452
+	FIONCLEX      = 0x5450
+	FIOCLEX       = 0x5451
 )
 
 // Flags of close_range.

@@ -72,6 +72,10 @@ const (
 // Options of the protocols.
 const (
 	IP_TOS              = 1
+	IP_OPTIONS          = 4
+	IP_RECVOPTS         = 6
+	IP_RETOPTS          = 7
+	IP_RECVORIGDSTADDR  = 20
 	IP_PKTOPTIONS       = 9
 	IP_MULTICAST_IF     = 32
 	IP_MULTICAST_TTL    = 33

@@ -26,8 +26,10 @@ type Settings struct {
 	// TimerSlack is how late the thread allows its timers to be, and FirstSlack what that was at its birth.
 	// No timer makes use of it.
 	TimerSlack, FirstSlack uint64
-	NoNewPrivileges        bool
-	VectorControl          VectorControl
+	// MemoryErrors is the policy of PR_MCE_KILL. No memory has any.
+	MemoryErrors    uint8
+	NoNewPrivileges bool
+	VectorControl   VectorControl
 	// MemoryPolicy is that of set_mempolicy, which is only remembered.
 	MemoryPolicy *vm.Policy
 	Filters      *seccomp.Filters
@@ -62,7 +64,7 @@ func (s *Settings) slice() int64 {
 // usualSlack is Linux's.
 const usualSlack = uint64(50 * node.Microsecond)
 
-var firstSettings = Settings{Personality: abi.ADDR_NO_RANDOMIZE, TimerSlack: usualSlack, FirstSlack: usualSlack}
+var firstSettings = Settings{Personality: abi.ADDR_NO_RANDOMIZE, TimerSlack: usualSlack, FirstSlack: usualSlack, MemoryErrors: abi.PR_MCE_KILL_DEFAULT}
 
 func (s Settings) forChild() Settings {
 	if s.Policy&abi.SCHED_RESET_ON_FORK != 0 {

@@ -53,6 +53,7 @@ func init() {
 	declareIoctl(ioctlFlag(abi.O_NONBLOCK), abi.FIONBIO)
 	declareIoctl(ioctlFlag(abi.O_ASYNC), abi.FIOASYNC)
 	declareIoctl(ioctlUnread, abi.FIONREAD)
+	declareIoctl(func(c *Call) (uint64, error) { return 0, c.refuseOpen(abi.EOPNOTSUPP) }, abi.FS_IOC_FIEMAP) // as for a tmpfs
 	declareIoctl(ioctlNumber(fs.Entropy{}), abi.RNDGETENTCNT)
 }
 

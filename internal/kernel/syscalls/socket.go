@@ -297,8 +297,8 @@ func socketName(c *Call, peer bool) (uint64, error) {
 	return 0, c.storeAddress(c.Args[1], c.Args[2], address)
 }
 
-// longestOption is the size of a struct timeval, and of the name of a way to control congestion.
-const longestOption = 16
+// longestOption is enough to tell that a value is too long for IP_OPTIONS, which takes the most.
+const longestOption = socket.MostHeaderOptions + 1
 
 func sysSetsockopt(c *Call) (uint64, error) {
 	if c.Int(4) < 0 {

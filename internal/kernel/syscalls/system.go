@@ -14,7 +14,7 @@ func init() {
 	declare(
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "a kernel that is silent for three seconds counts as it last did"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "whoever can read the chip's logs can work the bytes out"},
-		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, NO_NEW_PRIVS, SECCOMP, PTRACER, CHILD_SUBREAPER, capabilities and securebits, the timers' slack and the parent's death signal"},
+		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, NO_NEW_PRIVS, SECCOMP, PTRACER, CHILD_SUBREAPER, MCE_KILL, capabilities and securebits, the timers' slack and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random; no MMAP_PAGE_ZERO"},
 		Syscall{Name: "prlimit64", Run: func(c *Call) (uint64, error) {
 			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
@@ -158,6 +158,18 @@ func sysPrctl(c *Call) (uint64, error) {
 	case abi.PR_GET_NO_NEW_PRIVS:
 		if [4]uint64(c.Args[1:]) == [4]uint64{} {
 			return truth(c.Thread.NoNewPrivileges), nil
+		}
+	case abi.PR_MCE_KILL:
+		if args := [4]uint64(c.Args[1:]); args == [4]uint64{abi.PR_MCE_KILL_CLEAR} {
+			c.Thread.MemoryErrors = abi.PR_MCE_KILL_DEFAULT
+			return 0, nil
+		} else if args == [4]uint64{abi.PR_MCE_KILL_SET, min(args[1], abi.PR_MCE_KILL_DEFAULT)} {
+			c.Thread.MemoryErrors = uint8(args[1])
+			return 0, nil
+		}
+	case abi.PR_MCE_KILL_GET:
+		if [4]uint64(c.Args[1:]) == [4]uint64{} {
+			return uint64(c.Thread.MemoryErrors), nil
 		}
 	case abi.PR_SET_TIMERSLACK:
 		c.Thread.TimerSlack = cmp.Or(c.Args[1], c.Thread.FirstSlack)

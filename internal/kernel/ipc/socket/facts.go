@@ -44,7 +44,7 @@ func (op GetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	switch {
 	case err != nil, op.Option == Option{abi.SOL_SOCKET, abi.SO_PEERGROUPS}:
 		return value, err
-	case op.Option == packetOptions, op.Option == multicastInterface4:
+	case op.Option == packetOptions, op.Option == headerOptions, op.Option == multicastInterface4:
 	case op.Option.Level == abi.IPPROTO_IP && op.Room < len(value) && le.Uint32(value) <= math.MaxUint8:
 		value = value[:1]
 	}
@@ -56,7 +56,7 @@ func (op GetOption) value(t *node.Task, s *socket) ([]byte, error) {
 		err := s.ahead.Settle(t)
 		return word(max(0, s.inbox.peekAt)), err
 	}
-	if value := s.options.get(op.Option); value != nil {
+	if value := s.options.get(op.Option); value != nil || op.Option == headerOptions {
 		return value, nil
 	}
 	switch op.Option {

@@ -1,6 +1,8 @@
 package socket
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"rookery/internal/abi"
@@ -37,6 +39,29 @@ var (
 	}
 )
 
+// Only IPv4 has these. Each of the last three is its control message too.
+var (
+	headerOptions   = Option{abi.IPPROTO_IP, abi.IP_OPTIONS}
+	wantOptions     = Option{abi.IPPROTO_IP, abi.IP_RECVOPTS}
+	wantEcho        = Option{abi.IPPROTO_IP, abi.IP_RETOPTS}
+	wantDestination = Option{abi.IPPROTO_IP, abi.IP_RECVORIGDSTADDR}
+)
+
+// MostHeaderOptions is how many bytes IP_OPTIONS takes.
+const MostHeaderOptions = 40
+
+// checkHeaderOptions pads them to whole words. It takes only those that do nothing, since the rest are for routers.
+func checkHeaderOptions(value []byte) ([]byte, error) {
+	const end, nothing = 0, 1
+	count := len(value) - len(bytes.TrimLeft(value, string(rune(nothing))))
+	if len(value) > MostHeaderOptions || count < len(value) && value[count] != end {
+		return nil, abi.EINVAL
+	}
+	padded := make([]byte, (len(value)+3)&^3)
+	copy(padded, value[:count])
+	return padded, nil
+}
+
 func versionOf(a Address) *ipVersion {
 	if a.ip.is4() {
 		return &ipv4
@@ -52,6 +77,7 @@ type Control struct {
 
 type ipHeader struct {
 	hops, class uint8
+	options     string
 	from, to    ip // from is zero unless a control message has chosen it
 }
 
@@ -59,6 +85,9 @@ type ipHeader struct {
 func (s *socket) headerFor(to Address, controls []Control) (ipHeader, error) {
 	v := versionOf(to)
 	h := ipHeader{hops: uint8(s.options.number(v.hops)), class: uint8(s.options.number(v.class)), to: to.ip}
+	if v == &ipv4 {
+		h.options = string(s.options.get(headerOptions))
+	}
 	for _, c := range controls {
 		if c.Kind == v.addressMessage {
 			if err := h.chooseSource(c.Body); err != nil {
@@ -136,5 +165,13 @@ func (s *socket) controlsFor(m message) (controls []Control) {
 	}
 	add(v.wantHops, v.hopsMessage, word(int(m.header.hops)))
 	add(v.wantClass, v.class, word(int(m.header.class))[:v.classSize])
+	if m.header.options != "" {
+		add(wantOptions, wantOptions, []byte(m.header.options))
+		add(wantEcho, wantEcho, nil)
+	}
+	if v == &ipv4 {
+		port := binary.BigEndian.AppendUint16(nil, s.own.port)
+		add(wantDestination, wantDestination, slices.Concat(le.AppendUint16(nil, abi.AF_INET), port, to[12:], make([]byte, 8)))
+	}
 	return controls
 }

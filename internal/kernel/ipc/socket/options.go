@@ -60,7 +60,7 @@ var defaults = map[Option][]byte{
 	ipv4.wantHops: word(0), ipv4.wantClass: word(0), ipv6.wantHops: word(0), ipv6.wantClass: word(0),
 	ipv4.hops: word(64), ipv4.class: word(0), ipv6.hops: word(64), ipv6.class: word(0), ipv4.wantErrors: word(0), ipv6.wantErrors: word(0),
 	ipv4.wantAddress: word(0), ipv6.wantAddress: word(0), timestamp: word(0), fineTimestamp: word(0), netlinkGroup: word(0),
-	receiveLowWater: word(1), freeBind: word(0),
+	receiveLowWater: word(1), freeBind: word(0), wantOptions: word(0), wantEcho: word(0), wantDestination: word(0),
 
 	{abi.SOL_SOCKET, abi.SO_DEBUG}:            word(0),
 	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:        word(0),
@@ -92,7 +92,7 @@ var defaults = map[Option][]byte{
 var flags = []Option{
 	reuseAddress, reusePort, passCredentials, only6, urgentInline, broadcast, tcpCork, noDelay, linger,
 	ipv4.wantHops, ipv4.wantClass, ipv6.wantHops, ipv6.wantClass, ipv4.wantErrors, ipv6.wantErrors,
-	ipv4.wantAddress, ipv6.wantAddress, timestamp, fineTimestamp, netlinkGroup, freeBind, multicastLoop4,
+	ipv4.wantAddress, ipv6.wantAddress, timestamp, fineTimestamp, netlinkGroup, freeBind, multicastLoop4, wantOptions, wantEcho, wantDestination,
 	{abi.SOL_SOCKET, abi.SO_DEBUG}, {abi.SOL_SOCKET, abi.SO_DONTROUTE}, {abi.SOL_SOCKET, abi.SO_KEEPALIVE}, {abi.IPPROTO_TCP, abi.TCP_QUICKACK},
 }
 
@@ -185,7 +185,10 @@ func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	number := int32(le.Uint32(value))
+	var number int32
+	if len(value) > 0 {
+		number = int32(le.Uint32(value))
+	}
 	switch op.Option {
 	case sendBuffer, receiveBuffer:
 		value = word(max(2*min(int(le.Uint32(value)), bufferSize), leastBuffer[op.Option]))
@@ -264,6 +267,8 @@ func (op *SetOption) checked(s *socket) ([]byte, error) {
 		return nil, abi.EINVAL
 	case op.Faults:
 		return nil, abi.EFAULT
+	case op.Option == headerOptions:
+		return checkHeaderOptions(value)
 	}
 	value, err := s.checkMulticast(op.Option, value)
 	if err != nil {
