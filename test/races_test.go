@@ -44,6 +44,9 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 			same(t, run(t, cmd))
 		}
 	})
+	t.Run("with more variables", func(t *testing.T) {
+		same(t, run(t, medley("--chaos", "7", "--env", "MORE="+strings.Repeat("x", 500), "--env", "AND=more")))
+	})
 	t.Run("on another chip, with its calls shown", func(t *testing.T) {
 		same(t, run(t, rookery(t).Command(within(t, 1), "run", "--kernels", "5", "--chaos", "7", "--strace-file", os.DevNull, program, "medley", "300")))
 	})
@@ -105,4 +108,48 @@ func TestASeededJobDatesTheHostsFilesByTheHostsClock(t *testing.T) {
 		[ $(stat -c %.9Y set) = $now ] && stat -c %Y copy whole | cut -c1-7'
 		find . -type f -newermt '1 hour'`
 	expect(t, "what it printed", emulate(t, up(t, 3), "rookery-riscv64", script), "2000000\n2000000\n0\n")
+}
+
+// Each waits for the other, so they do run side by side.
+func TestLikeCommandsWithOneSeedHaveNamesOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	script := `mkdir met; meet='echo $$ $(mktemp -u); : >met/$$; until [ $(ls met | wc -l) -ge 2 ]; do sleep 0.1; done'
+		for i in 1 2; do $Q -chaos $$ $P/static system "$meet" >out$i 2>said$i & done; wait
+		grep -h / out1 out2 | tr ' ' '\n' | sort -u | wc -l; cat said1 said2 | grep -c 'a like command with that seed was running'
+		$Q -chaos $$ $P/static system "$meet" 2>&1 >again | grep -c 'a like command'; grep -h / out1 out2 | grep -cxf again
+		for i in 1 2; do $Q -chaos $$ $P/static system "mktemp -u; : $i"; done | sort -u | grep -c /`
+	expect(t, "what it printed", emulate(t, up(t, 3), "rookery-riscv64", script), "4\n1\n0\n1\n2\n")
+}
+
+func TestASeedFixesTheTimesOfTheHostsDirectoriesAndItsRoom(t *testing.T) {
+	t.Parallel()
+	script := `for i in 1 2 3 4; do
+			head -c $((i << 20)) /dev/urandom >ballast; mkdir in$i; (cd in$i; $Q -chaos $$ $P/static system 'mkdir d; show() { stat -c "%n %i %.9X %.9Y %.9Z" $*; }
+				for n in 1 2 3 4 5 6; do echo >d/f; show d d/f; mv d/f d/g; chmod 600 d/g; ln -s g d/l; show d d/g d/l; ls d; cat d/g; rm d/g d/l; show d; done
+				stat -f -c "%b %f %a %d" . /tmp' >../out$i 2>&1); cmp out1 out$i
+		done; grep -c rookery: out1; wc -l <out1`
+	expect(t, "what it printed", emulate(t, up(t, 3), "rookery-riscv64", script), "0\n57\n")
+}
+
+func TestASeededJobSaysThatOthersHaveChangedItsFiles(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for use, want := range map[string]string{
+		"cat d/old":               "",
+		"test -d d":               "",
+		"test -d d' exit '1":      "looked at a directory that another program changed",
+		"ls d":                    "listed a directory that another program changed",
+		"cat d/new":               "used a file that another program changed",
+		"test -r d/new":           "used a file that another program changed",
+		"mkdir d/new 2>/dev/null": "used a file that another program changed",
+		"cat own":                 "used a file that another program changed",
+	} {
+		// The job learns of the changes by a file that it only removes.
+		script := `mkdir d; : >d/old; (until [ -s own ]; do sleep 0.05; done; sleep 0.1; echo >>own; : >d/new; : >done) &
+			$Q -chaos $$ $P/static system 'echo >own; until unlink done 2>/dev/null; do sleep 0.05; done; ` + use + `' 2>&1 >/dev/null | sed -n 's/.*since it has //p'; wait`
+		if want != "" {
+			want += " while it ran\n"
+		}
+		expect(t, use, emulate(t, chip, "rookery-riscv64", script), want)
+	}
 }

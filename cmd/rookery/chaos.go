@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/chaos"
@@ -92,5 +93,15 @@ func (f *chaosFlags) apply(job *client.Job) error {
 			chaos.SeedVariable, chaos.ModelVariable)
 	}
 	job.Chaos = &chaos.Options{Seed: *cmp.Or(f.seed, new(randomSeed())), Weak: f.weak}
+	claimPID(job.Chaos, job.Args)
 	return nil
+}
+
+// claimPID makes the job a twin if a command on this machine has its pid, since two such would share names like /tmp/x.$$, even on
+// two chips. The claim is the name of a socket, which lasts until this process ends. Where none can be made, the job goes without.
+func claimPID(options *chaos.Options, argv []string) {
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	for err == nil && unix.Bind(fd, &unix.SockaddrUnix{Name: fmt.Sprint("@rookery-pid-", options.FirstPID(argv))}) == unix.EADDRINUSE {
+		options.Twin++
+	}
 }

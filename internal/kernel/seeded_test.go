@@ -162,6 +162,7 @@ func TestSeedsFindRacesAndNothingElse(t *testing.T) {
 		least, most int
 	}{
 		{"increment 3000", false, 18, seeds}, {"lock 3000", false, 18, seeds}, {"processes 3000", false, 18, seeds}, {"peterson 1000", true, 18, seeds},
+		{"hasty 100", true, 18, seeds}, {"early 0", false, 2, seeds - 2},
 		{"peterson 1000", false, 0, 0}, {"fenced 300", true, 0, 0}, {"sound 300", false, 0, 0}, {"sound 100", true, 0, 0},
 	} {
 		t.Run(fmt.Sprintf("%s weak=%t", c.args, c.weak), func(t *testing.T) {

@@ -4,7 +4,9 @@ package chaos
 
 import (
 	"fmt"
+	"hash/fnv"
 	"math/bits"
+	"path"
 	"slices"
 
 	"rookery/internal/dice"
@@ -15,6 +17,20 @@ type Options struct {
 	Seed uint64
 	// Weak has its memory follow RVWMO, and not be sequentially consistent.
 	Weak bool
+	// Twin tells the job from like ones that were running when it began. It is 0 if there was none.
+	Twin uint32
+}
+
+// FirstPID is that of the job's first process, and its random bytes follow from it too. Jobs that run side by side name files by
+// those, so it depends on the command as well as the seed. Folders are left out, so that a test can be repeated in another.
+func (o Options) FirstPID(argv []string) int32 {
+	const least, choices = 1_000_000, 3_000_000
+	hash := fnv.New64a()
+	fmt.Fprint(hash, o.Seed, o.Twin)
+	for _, word := range argv {
+		fmt.Fprint(hash, "\x00", path.Base(word))
+	}
+	return least + int32(hash.Sum64()%choices)
 }
 
 // The variables that stand for the flags which give Options.
@@ -77,6 +93,7 @@ type Search struct {
 	dice  dice.Dice
 	weak  bool
 	phase phase
+	line  startLine
 	// These count the instructions of turns for which there was a choice, and how many of those the job has ended itself.
 	contested, calls uint64
 	// cost is what the search has added, in instructions of translated code.
@@ -121,7 +138,11 @@ const (
 // so what a program does before it has threads, with its paths and its environment, has no bearing on their order.
 func (s *Search) Next(ready []uint32, last uint32, ending Ending) (uint32, Turn) {
 	if len(ready) == 1 {
+		s.line = startLine{}
 		return ready[0], Turn{Run: loneTurn}
+	}
+	if ready = s.line.hold(ready); len(ready) == 1 {
+		return ready[0], Turn{Run: s.line.patience}
 	}
 	if s.phase.turnsLeft == 0 {
 		s.beginPhase(ready)
@@ -146,8 +167,8 @@ func (s *Search) Next(ready []uint32, last uint32, ending Ending) (uint32, Turn)
 }
 
 // Ran counts some instructions of a turn, which were stepped through or not.
-func (s *Search) Ran(turn Turn, executed uint64, stepped bool) {
-	if turn.Steps > 0 {
+func (s *Search) Ran(id uint32, turn Turn, executed uint64, stepped bool) {
+	if s.line.ran(id, executed); turn.Steps > 0 {
 		s.contested += executed
 	}
 	if stepped && s.weak {
@@ -157,11 +178,12 @@ func (s *Search) Ran(turn Turn, executed uint64, stepped bool) {
 	}
 }
 
+// beginPhase may make one of ready its laggard.
 func (s *Search) beginPhase(ready []uint32) {
 	const shortest, mostTurnsScale, mostCallsScale = 2, 8, 4
 	d := &s.dice
 	p := phase{turnsLeft: 4 + d.Below(1<<(1+d.Below(mostTurnsScale))), stepScale: usualStepScale, callsPerSwitch: 1 << d.Below(mostCallsScale+1)}
-	if d.OneIn(4) {
+	if d.OneIn(4) && len(ready) > 0 {
 		p.laggard = ready[d.Below(uint64(len(ready)))]
 	}
 	// No phase is much longer than all before it, or one could take up the whole of a short test.

@@ -22,11 +22,13 @@ type Subject struct {
 	at   place
 	// open says that the name is the one by which it was opened, which may have changed since.
 	open bool
+	// made is the file that the call has made, if any.
+	made node.Name
 }
 
 // Subject is where the path has led.
 func (p *Path) Subject() Subject {
-	return Subject{p.found, place{Dir: p.dir, Name: p.name}, p.via != caps.Cap{}}
+	return Subject{p.found, place{Dir: p.dir, Name: p.name}, p.via != caps.Cap{}, p.made}
 }
 
 // Created reports whether Open has made the file.
@@ -52,7 +54,9 @@ func (askSubject) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	return Subject{}, nil
 }
 
-func (o *opened) subject() Subject { return Subject{o.Node, place{Dir: o.Dir, Name: o.Name}, true} }
+func (o *opened) subject() Subject {
+	return Subject{file: o.Node, at: place{Dir: o.Dir, Name: o.Name}, open: true}
+}
 
 // IsRegular reports whether it is a regular file.
 func (s Subject) IsRegular() bool { return s.file.Type == abi.S_IFREG }

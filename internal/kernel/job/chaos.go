@@ -4,19 +4,24 @@ import "cmp"
 
 // noteChaos tells the user of a job that has a seed how to repeat it, if it has failed, and of anything that would make that another run.
 func (j *job) noteChaos() {
-	options, disturbance := j.root.Chaos()
+	options, disturbance, doubt := j.root.Chaos()
 	if options == nil {
 		return
 	}
+	if j.exited.Status() == 0 {
+		doubt = ""
+	}
 	var outside string
-	if j.start.Network != nil {
+	if options.Twin != 0 {
+		outside = "a like command with that seed was running, so this one was given other pids and random bytes"
+	} else if j.start.Network != nil {
 		outside = "it has a network, whose answers come when they do"
 	} else if j.inherited.programsRun > 0 {
 		outside = "it has started a program of the host's"
 	} else if !j.start.Input.Regular && j.streams.stdin.taken > 0 {
 		outside = "it has read a pipe or a terminal, whose bytes come when they do: give it a file for stdin"
 	}
-	if why := cmp.Or(outside, disturbance); why != "" {
+	if why := cmp.Or(outside, disturbance, doubt); why != "" {
 		j.notes.add("the seed may not repeat this run, since %s", why)
 	}
 	if j.exited.Status() != 0 {

@@ -32,6 +32,7 @@ type director struct {
 	search          chaos.Search
 	time            *node.Timeline
 	dates           dateMap
+	ownFiles        map[fileID]ownFile
 	secret          *node.Secret
 	inodes, devices labels
 	memory          *rvwmo.Memory // or nil
@@ -61,6 +62,8 @@ type director struct {
 
 	// disturbance is the first thing to have come that the seed did not choose.
 	disturbance string
+	// doubt is the same for what seldom matters, and so is told only of a job that fails.
+	doubt string
 
 	ready []uint32 `codec:"-"`
 }
@@ -86,8 +89,15 @@ func seedFor(purpose uint64, o *chaos.Options) uint64 {
 	return d.Roll()
 }
 
-func (k *Table) newDirector(o *chaos.Options) *director {
-	d := &director{table: k, options: *o, search: chaos.NewSearch(seedFor(forSearch, o), o.Weak), time: node.NewTimeline(), secret: node.NewSecret(seedFor(forGuests, o))}
+// secretFor gives the random bytes for a purpose.
+func secretFor(purpose uint64, program *Program) *node.Secret {
+	return node.NewSecret(seedFor(purpose, program.Chaos) + uint64(program.Chaos.FirstPID(program.Argv)))
+}
+
+func (k *Table) newDirector(program *Program) *director {
+	o := program.Chaos
+	d := &director{table: k, options: *o, search: chaos.NewSearch(seedFor(forSearch, o), o.Weak), time: node.NewTimeline(), secret: secretFor(forGuests, program)}
+	d.ownFiles = map[fileID]ownFile{}
 	if d.inodes, d.devices = (labels{}), (labels{}); o.Weak {
 		d.memory = rvwmo.New(seedFor(forMemory, o))
 	}
@@ -387,11 +397,11 @@ func (d *director) untilDeadline() int64 {
 }
 
 // Chaos returns the options of a job that has a seed, or nil, and what has come from outside to change its course, if anything.
-func (r *Root) Chaos() (_ *chaos.Options, disturbance string) {
+func (r *Root) Chaos() (_ *chaos.Options, disturbance, doubt string) {
 	if r.director == nil {
-		return nil, ""
+		return nil, "", ""
 	}
-	return &r.director.options, r.director.disturbance
+	return &r.director.options, r.director.disturbance, r.director.doubt
 }
 
 func callName(number uint64) string {

@@ -310,7 +310,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	}
 	e.loader.pid, e.loader.by, e.loader.cpu = fs.Unborn, program.Credentials, program.CPU
 	if program.Chaos != nil {
-		t.Secret = node.NewSecret(seedFor(forFirstProgram, program.Chaos))
+		t.Secret = secretFor(forFirstProgram, &program)
 		defer func() { t.Secret = nil }()
 	}
 	if e.loaded, err = e.loader.step(t, a, program.Files); err == node.ErrWait {
@@ -333,7 +333,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	first.Credentials, first.CPU, first.Mask = a.Credentials, program.CPU, program.Blocked&^unblockable
 	if program.Chaos != nil {
-		root.director = k.newDirector(program.Chaos)
+		root.director = k.newDirector(&program)
 		p.director, program.Lockstep, program.Profiled = root.director, false, false
 		number := p.isolate(a, &program)
 		first.Credentials, first.numbers = a.Credentials, Numbers{number, number}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
 
@@ -54,10 +55,92 @@ func (m dateMap) show(n *node.Node, date int64) int64 {
 // ShowStat gives a file's numbers, owner and times as the thread is to see them.
 func (t *Thread) ShowStat(st *abi.Stat) {
 	if t.Credentials.Users().ShowStat(st); t.Role != nil {
+		shown := t.Role.director.timesOf(st)
+		st.Atime, st.Mtime, st.Ctime = shown.atime, shown.mtime, shown.ctime
 		st.Dev, st.Ino = t.Process.ShowDevice(st.Dev), t.Process.ShowInode(st.Ino, st.Mode)
-		dates, n := t.Role.director.dates, t.Task.Node
-		st.Atime, st.Mtime, st.Ctime = dates.show(n, st.Atime), dates.show(n, st.Mtime), dates.show(n, st.Ctime)
 	}
+}
+
+// A fileID has a file's real numbers.
+type fileID struct{ device, inode uint64 }
+
+type fileTimes struct{ atime, mtime, ctime int64 }
+
+// An ownFile is one that the job has changed. The host dates a directory by a coarse clock, and says so later, so its times are kept here.
+type ownFile struct {
+	shown fileTimes
+	// changedAt is the real date at the end of the job's last change.
+	changedAt int64
+	mapped    bool
+}
+
+func (d *director) timesOf(st *abi.Stat) fileTimes {
+	if f, own := d.ownFiles[fileID{st.Dev, st.Ino}]; own && !f.mapped && !d.changedByOthers(st) {
+		return f.shown
+	}
+	return d.dates.showAll(d.table.node, st)
+}
+
+func (m dateMap) showAll(n *node.Node, st *abi.Stat) fileTimes {
+	return fileTimes{m.show(n, st.Atime), m.show(n, st.Mtime), m.show(n, st.Ctime)}
+}
+
+// changedByOthers reports whether a file has changed since the job last changed it, or else since the job began.
+func (d *director) changedByOthers(st *abi.Stat) bool {
+	date, since := st.Ctime, d.dates[0].real
+	f, own := d.ownFiles[fileID{st.Dev, st.Ino}]
+	if own { // the host gets the job's bytes later, and can keep only their mtime
+		date, since = min(st.Mtime, st.Ctime), f.changedAt
+	}
+	return date > since && !f.mapped && !d.table.node.IsAhead(date)
+}
+
+// NoteUse is for a thread with a Role, whose call has left a file so.
+func (t *Thread) NoteUse(st *abi.Stat, use fs.Use) {
+	d := t.Role.director
+	switch isDir := st.Mode&abi.S_IFMT == abi.S_IFDIR; {
+	case use >= fs.Alters:
+		d.noteChange(st, use)
+	case !d.changedByOthers(st):
+	case !isDir:
+		d.remark("it has used a file that another program changed while it ran")
+	case use == fs.Reads:
+		d.remark("it has listed a directory that another program changed while it ran")
+	default: // as most do to /tmp, and few look at its times
+		d.doubt = cmp.Or(d.doubt, "it has looked at a directory that another program changed while it ran")
+	}
+}
+
+func (d *director) noteChange(st *abi.Stat, use fs.Use) {
+	id, n, now := fileID{st.Dev, st.Ino}, d.table.node, d.dates[len(d.dates)-1].shown
+	f, own := d.ownFiles[id]
+	found := d.dates.showAll(n, st)
+	if !own && len(d.ownFiles) >= mostLabels {
+		d.remark("it has changed more than %d files", mostLabels)
+		return
+	} else if !own || use == fs.Alters && d.changedByOthers(st) {
+		f.shown = found
+	}
+	switch use {
+	case fs.Makes:
+		f.shown.atime, f.shown.mtime = now, now
+	case fs.Modifies:
+		f.shown.mtime = now
+	case fs.SetsAtime:
+		f.shown.atime = found.atime
+	case fs.SetsMtime:
+		f.shown.mtime = found.mtime
+	case fs.SetsTimes:
+		f.shown = found
+	}
+	f.shown.ctime, f.changedAt, f.mapped = now, max(n.ChangeTime(), st.Ctime), f.mapped || use == fs.Maps
+	d.ownFiles[id] = f
+}
+
+// NoteNoRoom is for a thread with a Role, whose call has failed for want of that.
+func (t *Thread) NoteNoRoom() {
+	d := t.Role.director
+	d.doubt = cmp.Or(d.doubt, "it has found a disk or a device full")
 }
 
 // TakeFileTime undoes that for a time that the thread gives a file, or `cp -p` would date one on the host years ahead.

@@ -2,10 +2,7 @@ package proc
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
-	"hash/fnv"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,16 +16,8 @@ import (
 // for others. So a job that has a director is given numbers of its own.
 
 // isolate puts a job's first process, which is being made, in a PID namespace that shares the chip's Init. It returns the process's number.
-//
-// That comes from the seed and the command, since jobs that run side by side may name files in /tmp by their pids.
 func (p *Process) isolate(a *Attributes, program *Program) PID {
-	const least, choices = 1_000_000, 3_000_000
-	n, hash := p.table.node, fnv.New64a()
-	hash.Write(binary.LittleEndian.AppendUint64(nil, program.Chaos.Seed))
-	for _, word := range a.Command.Argv {
-		hash.Write([]byte(path.Base(word) + "\x00"))
-	}
-	number := least + PID(hash.Sum64()%choices)
+	n, number := p.table.node, program.Chaos.FirstPID(program.Argv)
 	held := namespace.NewJobsPIDs(n, a.FS.Job.Name(), Init, p.PID, number)
 	a.Credentials, a.FS.PIDs = a.Credentials.In(cred.PIDKind, held.Namespace).OfChild(), held.ID
 	p.directories.namespaces = &namespaceHolds{cred.PIDKind: held.Ticket}
@@ -71,6 +60,17 @@ func (p *Process) ShowDevice(device uint64) uint64 {
 		return device
 	}
 	return abi.Device(1, uint32(p.director.label(p.director.devices, device)))
+}
+
+// ShowRoom gives fixed figures for a file system whose free space depends on others. rm and find ask, so to tell of that would be noise.
+func (p *Process) ShowRoom(st *abi.Statfs) {
+	const blocks, files = 1 << 24, 1 << 22
+	if p.director == nil {
+		return
+	}
+	if st.ID = p.ShowDevice(st.ID); st.Blocks != 0 && st.Type != abi.EROFS_SUPER_MAGIC {
+		st.Blocks, st.Free, st.Available, st.Files, st.FreeFiles = 2*blocks, blocks, blocks, 2*files, files
+	}
 }
 
 // ShowRecords applies ShowInode to the records of getdents.

@@ -16,9 +16,10 @@ type Role struct {
 	// Affinity is the one that it has asked for, and is shown. Its real one is its kernel.
 	Affinity node.Set
 
-	calls uint64
-	given chaos.Turn
-	turn  turn
+	// Its CPU time counts calls, and padding beside its instructions.
+	calls, padding uint64
+	given          chaos.Turn
+	turn           turn
 	// ready says that it waits for its cue, and cued that it has had it.
 	ready, cued bool
 	cues        node.Queue
@@ -30,15 +31,24 @@ type Role struct {
 }
 
 // A call takes callTime by the job's clock. The job's second thread or process begins at a multiple of firstBirthAt, so that a longer path
-// or one more variable shifts no later reading.
-const callTime, firstBirthAt = 500, 100 * node.Millisecond
+// or one more variable shifts no later reading. The first one's CPU time is rounded up then too.
+const (
+	callTime, firstBirthAt     = 500, 100 * node.Millisecond
+	grainOfCalls, grainOfTicks = 1 << 10, 1 << 21
+)
 
 func (d *director) admit(t *Thread) {
 	d.births++
 	t.Role = &Role{director: d, deadline: machine.Never}
 	t.Role.weak.ID, t.Affinity, t.Task.Secret = d.births, node.Set{d.table.node.ID}, d.secret
+	if d.lead != nil {
+		d.search.Born(d.births, d.lead.Role.weak.ID)
+	}
 	if d.cast = append(d.cast, t); d.births == 2 && d.time.Next() == machine.Never {
 		d.time.Advance(firstBirthAt - d.time.Now()%firstBirthAt)
+		first := d.cast[0]
+		first.Role.calls += grainOfCalls - first.Role.calls%grainOfCalls
+		first.Role.padding = grainOfTicks - first.Ticks%grainOfTicks
 	}
 }
 
@@ -80,7 +90,7 @@ func (t *Thread) isStopped() bool {
 // Perform is Core.RunWithVectors for a thread that has a Role. It may stop before the budget is used up, or a little after.
 // The kernel has yet to count those instructions, so it must not look at the kernel's clock.
 func (t *Thread) Perform(budget uint64) (executed uint64, trap riscv.Trap) {
-	const yieldCall = 124
+	const yieldCall, mmapCall = 124, 222
 	r, d := t.Role, t.Role.director
 	if !d.performing || d.lead != t { // it has been cued only to begin a call again, and its tracer is to see that
 		t.Task.Node.Ticks++
@@ -96,14 +106,17 @@ func (t *Thread) Perform(budget uint64) (executed uint64, trap riscv.Trap) {
 		executed, trap = r.turn.run(t, budget, nil)
 	}
 	d.time.Advance(int64(executed))
-	d.search.Ran(r.given, executed, stepped)
+	d.search.Ran(r.weak.ID, r.given, executed, stepped)
 	switch {
 	case trap.Cause == riscv.Ecall:
 		r.calls++
 		d.time.Advance(callTime)
 		t.Task.Node.Charge(1 << 10) // so that the kernel's clock, by which epoll orders events, tells any two calls apart
-		if t.Registers.X[abi.RegA7] == yieldCall {
+		switch t.Registers.X[abi.RegA7] {
+		case yieldCall:
 			d.endTurn(chaos.Yielded)
+		case mmapCall:
+			d.search.Maps(r.weak.ID)
 		}
 		d.endTurn(chaos.Called)
 	case trap.Cause == riscv.Pause:
@@ -201,5 +214,5 @@ func (t *Thread) cost() Cost {
 	if t.Role == nil {
 		return t.Context.cost()
 	}
-	return Cost{User: t.Ticks, System: t.Role.calls * callTime, Events: Events{Reads: t.charged.Reads, Writes: t.charged.Writes}}
+	return Cost{User: t.Ticks + t.Role.padding, System: t.Role.calls * callTime, Events: Events{Reads: t.charged.Reads, Writes: t.charged.Writes}}
 }

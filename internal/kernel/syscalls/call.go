@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -41,11 +42,12 @@ type Call struct {
 	// Sequel is set by a handler that has also run the instructions which follow the call.
 	Sequel *Sequel
 
-	state   any
-	stock   node.Reuser `codec:"-"` // that state came from
-	watched *watchedCall
-	ended   *endedCall
-	walk    *walkingCall
+	state    any
+	stock    node.Reuser `codec:"-"` // that state came from
+	watched  *watchedCall
+	reviewed *reviewedCall
+	ended    *endedCall
+	walk     *walkingCall
 	// clockOwner, unless it is 0, is the pid for the number in the id of the call's clock.
 	clockOwner proc.PID
 	bill       caps.Bill // see keep
@@ -109,6 +111,11 @@ func (c *Call) Step() (uint64, error) {
 	run := row.Run
 	if c.Node.Watching && stories[row.Name] != nil {
 		run = runWatched
+	}
+	if c.Thread.Role != nil {
+		if handle, s := run, cmp.Or(stories[row.Name], glances[row.Name]); s != nil {
+			run = func(c *Call) (uint64, error) { return c.runReviewed(handle, s) }
+		}
 	}
 	result, err := c.runWalking(run)
 	if err == socket.ErrShut {

@@ -154,8 +154,10 @@ func (w *watchedCall) identify(c *Call, s *story) (err error) {
 	return nil
 }
 
-func firstArgument(c *Call) ([]caps.Cap, error) {
-	named, err := c.Files().Lookup(c.Task, c.Int(0))
+func firstArgument(c *Call) ([]caps.Cap, error) { return descriptorAt(c, 0) }
+
+func descriptorAt(c *Call, argument int) ([]caps.Cap, error) {
+	named, err := c.Files().Lookup(c.Task, c.Int(argument))
 	if err == node.ErrWait {
 		return nil, err
 	}

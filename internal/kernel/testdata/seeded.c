@@ -50,12 +50,13 @@ static void sound(int) {
 static void (*body)(int);
 
 /* Or else one could do all its rounds while the other waits for a page. */
-static void meet(volatile long *arrivals) {
-    for (__atomic_fetch_add(arrivals, 1, __ATOMIC_RELAXED); *arrivals < 2;) {}
+static void meet(volatile long *count) {
+    for (__atomic_fetch_add(count, 1, __ATOMIC_RELAXED); *count < 2;) {}
 }
 
+static long arrivals;
+
 static void *repeat(void *self) {
-    static long arrivals;
     meet(&arrivals);
     for (long i = 0; i < rounds; i++) body((long)self);
     return NULL;
@@ -66,6 +67,18 @@ static int race(void) {
     for (long i = 0; i < 2; i++) CHECK(!pthread_create(threads + i, NULL, repeat, (void *)i));
     for (int i = 0; i < 2; i++) pthread_join(threads[i], NULL);
     return counter == 2 * rounds ? 0 : 3;
+}
+
+static int race_with_no_barrier(void) { return arrivals = 2, race(); }
+
+static void *look(void *) { return (void *)counter; }
+
+static int use_before_setting(void) {
+    pthread_t thread;
+    void *seen;
+    CHECK(!pthread_create(&thread, NULL, look, NULL));
+    counter = 1;
+    return pthread_join(thread, &seen), seen ? 0 : 3;
 }
 
 static int race_of_processes(void) {
@@ -258,6 +271,7 @@ int main(int, char **argv) {
         {"failing", NULL, failing_medley}, {"input", NULL, await_input}, {"signal", NULL, await_signal},
         {"numbers", NULL, print_numbers}, {"load", NULL, read_load}, {"address", NULL, read_address},
         {"identifier", NULL, read_identifier}, {"terminal", NULL, read_terminal}, {"apart", NULL, compare_numbers},
+        {"hasty", peterson, race_with_no_barrier}, {"early", NULL, use_before_setting},
     };
     rounds = atol(argv[2]);
     for (size_t i = 0; i < sizeof modes / sizeof *modes; i++)
