@@ -2,6 +2,7 @@ package fs
 
 import (
 	"slices"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
@@ -59,6 +60,8 @@ func (r *Review) AddReport(report *Report, dating bool) {
 			r.Add(d.Subject, Alters)
 		case d.mask == abi.IN_ACCESS:
 			r.Add(d.Subject, Reads)
+		case d.mask == abi.IN_OPEN && !d.open && strings.HasPrefix(d.at.Name, standIn):
+			r.Add(d.Subject, Makes)
 		case d.mask == abi.IN_OPEN:
 			r.Add(d.Subject, Finds)
 		}
@@ -91,4 +94,13 @@ func (r *Review) Step(t *node.Task, found func(*abi.Stat, Use)) error {
 		}
 	}
 	return nil
+}
+
+// SharesRoom follows Statfs, and reports whether its figures are those of a disk or of the chip, and not of a quota.
+func (p *Path) SharesRoom(t *node.Task) bool {
+	if v := p.found.Volume; !v.isNamed() {
+		return v.writable() && p.found.Type != foreign
+	}
+	usage, _ := node.Do[VolumeUsage](t, &p.ask, t.Node.ID, nil)
+	return usage.Quota == 0
 }

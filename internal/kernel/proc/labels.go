@@ -62,13 +62,13 @@ func (p *Process) ShowDevice(device uint64) uint64 {
 	return abi.Device(1, uint32(p.director.label(p.director.devices, device)))
 }
 
-// ShowRoom gives fixed figures for a file system whose free space depends on others. rm and find ask, so to tell of that would be noise.
-func (p *Process) ShowRoom(st *abi.Statfs) {
+// ShowRoom gives fixed figures for a file system whose room is shared with others. rm and find ask, so to tell of that would be noise.
+func (p *Process) ShowRoom(st *abi.Statfs, shared bool) {
 	const blocks, files = 1 << 24, 1 << 22
 	if p.director == nil {
 		return
 	}
-	if st.ID = p.ShowDevice(st.ID); st.Blocks != 0 && st.Type != abi.EROFS_SUPER_MAGIC {
+	if st.ID = p.ShowDevice(st.ID); shared {
 		st.Blocks, st.Free, st.Available, st.Files, st.FreeFiles = 2*blocks, blocks, blocks, 2*files, files
 	}
 }

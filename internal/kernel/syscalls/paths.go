@@ -358,7 +358,7 @@ func statfs(c *Call, how target) (uint64, error) {
 	}
 	st, err := p.Statfs(c.Task)
 	if err == nil {
-		c.Thread.Process.ShowRoom(&st)
+		c.Thread.Process.ShowRoom(&st, p.SharesRoom(c.Task))
 		c.Store(c.Args[1], &st)
 	}
 	return 0, err

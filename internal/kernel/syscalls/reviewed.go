@@ -34,10 +34,14 @@ func openedByPath(c *Call) ([]caps.Cap, error) {
 }
 
 func mappedToWrite(c *Call) ([]caps.Cap, error) {
-	if flags := c.Args[3]; flags&abi.MAP_TYPE == abi.MAP_PRIVATE || flags&abi.MAP_ANONYMOUS != 0 || c.Args[2]&abi.PROT_WRITE == 0 {
+	if flags := c.Args[3]; flags&abi.MAP_TYPE == abi.MAP_PRIVATE || flags&abi.MAP_ANONYMOUS != 0 {
 		return []caps.Cap{{}}, nil
 	}
-	return descriptorAt(c, 4)
+	named, err := descriptorAt(c, 4)
+	if err == nil && !named[0].Rights.Has(caps.MayWrite) { // or else mprotect could let it write
+		named[0] = caps.Cap{}
+	}
+	return named, err
 }
 
 // A reviewedCall is one whose handler has ended.
