@@ -150,3 +150,11 @@ func TestAJobThatFillsADirectoryLeavesItsModeToTheHost(t *testing.T) {
 	onHost(t, dir, ": >stop")
 	job.ends(0)
 }
+
+func TestAServerThatIsBoundByModesHoldsAsManyFiles(t *testing.T) {
+	eachBinding(t, func(t *testing.T, dir string, bind func(*exec.Cmd) *exec.Cmd) {
+		cmd := bind(temporaryMachine(t).command(t, `perl -e 'open $f[$_], ">f$_" or die "$_: $!" for 1..800'`, "--dir", dir))
+		cmd.Path, cmd.Args = must(exec.LookPath("prlimit"))(t), append([]string{"prlimit", "--nofile=2048"}, cmd.Args...)
+		run(t, cmd)
+	})
+}

@@ -53,3 +53,5 @@ The intent has the old modes, for the next server. Where a namespace serves, no 
 
 **Widened without that proof:** a file on a file server's mount, where an open writer holds the writes up; one in a set-gid directory of another group beneath a top that is not; and one that the host shuts between the job's `open` and the news of it, or that the server has no descriptor to spare for.
 A set-gid directory of a group that the user is not in is still refused with `EACCES`, and the command says why: Linux would drop that bit for good at the `chmod`.
+
+The independent tester found that the second descriptor halved the files that a job could have open. It now gives way to an open: `TestAServerThatIsBoundByModesHoldsAsManyFiles`.

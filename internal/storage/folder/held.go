@@ -87,8 +87,10 @@ func (s *server) flaggedFiles() (looks []look) {
 
 // checkRoom fails as Linux does when its table of open files is full.
 func (h *handles) checkRoom() error {
-	if descriptorsTaken.Load() >= forOpens.forJobs(len(h.open)).room() {
-		return unix.ENFILE
+	for descriptorsTaken.Load() >= forOpens.forJobs(len(h.open)).room() {
+		if !h.spareWriter() {
+			return unix.ENFILE
+		}
 	}
 	return nil
 }
@@ -107,6 +109,9 @@ func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 		purpose = forFew
 	}
 	fd, kept := purpose.duplicate(f.fd)
+	for !kept && h.spareWriter() {
+		fd, kept = purpose.duplicate(f.fd)
+	}
 	if !kept {
 		writer.close()
 		return unix.ENFILE

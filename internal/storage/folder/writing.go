@@ -74,6 +74,21 @@ func (w *keptWriter) close() {
 	}
 }
 
+// spareWriter closes one that is only a precaution, so that a job can open as many files as with any other server. It reports whether there was one.
+func (h *handles) spareWriter() bool {
+	for _, held := range h.open {
+		if held.writer == nil {
+			continue
+		}
+		if st, err := statAt(held.fd, ""); err == nil && st.mode&(wideBits|0o111) == wideBits {
+			held.writer.close()
+			held.writer = nil
+			return true
+		}
+	}
+	return false
+}
+
 // writerOf is for a file's writer field.
 func (h *handles) writerOf(handle foldermsg.Handle, f file) *os.File {
 	if held := h.open[handle]; held != nil && held.writer != nil && held.id == f.id {
