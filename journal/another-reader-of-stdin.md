@@ -81,3 +81,28 @@ Milliseconds for the whole `exec`, in single runs in turn, on three kernels and 
 
 A shell that has the input and runs a pipeline counts as a rival, since it has two children.
 Jobs that share a pipe keep their turn for half a second while they read on, since each turn sends up to 1 MiB anew. With that, three took 7.1 s for 5,000 reads, and 7.3 s before all this. It was not timed by itself.
+
+## Why a hidden reader stays a known issue
+[The reproducer](../test/open/K25-a-hidden-reader-gets-the-same-bytes) hides the descriptor in a socket, where no process's table has it. **It has a right answer, which was built and is not merged.**
+What is proved is only the first paragraph's claim: an exact read waits for the host, unless nobody else can read.
+
+| a way to be sure of that | verdict |
+|---|---|
+| Count the holders of the description | Linux shows no such count |
+| Put a lock on it, close it, and see whether the lock has gone | Exact for the last holder. But a file's offset cannot be had back if there is another, `timeout` and a script's shell are holders too, and a pipe that was opened again through `/proc` is missed |
+| Close the pipe for an instant, and poll it as a writer | Its real writer would get SIGPIPE |
+| Take a block for good | No byte goes to two, but what the job leaves is lost to the other reader |
+| Make the read in the instance, and log its result | Exact and cheap, on the client's own host. Not built: it needs a new protocol for a leader that dies between the two |
+| **Wait in every read** | Exact. [The patch](experiments/every-read-of-stdin-waits.patch) deletes 190 lines |
+
+Milliseconds for the whole `exec` from a pipe, in three runs in turn, on three kernels with `up`'s defaults, on three cores of a host with a load of 80 to 140.
+
+| | as it is | every read waits |
+|---|--:|--:|
+| `while read` over 2,000 lines (8,893 bytes) | 551, 365, 221 | 11,427, 11,933, 9,178 |
+| the same with `cat \|` before it in the job | 84, 69, 58 | 56, 58, 48 |
+| 20 MB by 4 KiB | 1,059, 693, 521 | 5,745, 6,191, 5,937 |
+| 20 MB by 128 KiB | 612, 656, 417 | 507, 548, 438 |
+
+That is about a millisecond a read, so ten minutes for 100,000 lines. With reads that all wait, `TestWhatADeviceDidNotTakeIsNeitherConfirmedNorLost` took 262 s, where a test may take five minutes, and [bh3](bugs/bh3-a-holder-of-stdin-makes-reads-crawl.md) would be back.
+Every shell loop would pay that, to end a failure that needs a hidden reader at the same moment, and that gives 125. So it stays.

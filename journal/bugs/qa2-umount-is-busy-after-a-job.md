@@ -8,4 +8,4 @@
 
 **Left** It waits two seconds at most, since a stopped server or kernel must not keep a command that has its results.
 
-**Test** `TestAFoldersDiskCanBeUnmountedAfterItsJob`, which now unmounts at once, 30 times. **Cost** UMOUNTCOST
+**Test** `TestAFoldersDiskCanBeUnmountedAfterItsJob`, which now unmounts at once, 30 times. **Cost** None that showed: 40 runs of `exec --dir . cat a` took 3.29, 2.72 and 2.81 s, and before it 3.37, 3.00 and 2.86 s, in turn on three loaded cores.
