@@ -46,12 +46,13 @@ The tests are `TestAJobThatWritesAReadOnlyFileLeavesItsModeToTheHost`, with 1,50
 **Directories are widened again** where no deputy passes them. The refusal failed every `tar x` of a read-only tree there, and the widening is wrong only if a `chmod` meets it, which is told of as for a file.
 The intent has the old modes, for the next server. Where a namespace serves, no mode is touched, as before.
 
-**What stays, and why.** [The reproducer](../../test/open/bk6-widening-undoes-the-hosts-chmod) now kills the server first.
+**What stays, and why.** [The reproducer](../../test/open/bk6-widening-undoes-the-hosts-chmod) now takes the chip down and up first.
 1. The next server has no privilege, no namespace that maps the file, and no descriptor, since a fault may take every process that had one. The job's write was accepted, so it must be made, and Linux opens the file only after a `chmod`.
 2. That sets the whole mode, and so does the one that takes the right away again. Let the file be 444, and 644 for the instant. In one history the host then runs `chmod 664`, and in another `chmod g+w`. Both make the same call, which leaves 664. The right modes are 664 and 464.
 3. The same holds with no fault for a name in a read-only directory, and for an extended attribute of a read-only file: Linux checks the mode at each such call, whatever descriptor it is made through.
+   For a directory that shows only that one cannot have both the name and the host's `chmod`. To make the name is a choice.
 
-**Widened without that proof:** a file on a file server's mount, where an open writer holds the writes up; one in a set-gid directory of another group beneath a top that is not; and one that the host shuts between the job's `open` and the news of it, or that the server has no descriptor to spare for.
+**Widened without that proof:** a file whose server alone was killed, though the keeper of its locks could have kept the writer too; one on a file server's mount, where an open writer holds the writes up; one in a set-gid directory of another group beneath a top that is not; and one that the host shuts between the job's `open` and the news of it, or that the server has no descriptor to spare for.
 A set-gid directory of a group that the user is not in is still refused with `EACCES`, and the command says why: Linux would drop that bit for good at the `chmod`.
 
 The independent tester found that the second descriptor halved the files that a job could have open. It now gives way to an open: `TestAServerThatIsBoundByModesHoldsAsManyFiles`.
