@@ -373,8 +373,9 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		if !g.mayVote() || g.defendsLeader() {
 			return
 		}
-		if m.index < g.store.Log.LastIndex() {
+		if g.store.Log.Last().After(wire.Position{Term: m.logTerm, Index: m.index}) {
 			g.stopDeferring()
+			g.standInstead()
 		}
 	case pb.MsgVote, pb.MsgTimeoutNow:
 		if !g.mayVote() || m.kind == pb.MsgTimeoutNow && !g.couldRun() {

@@ -24,6 +24,7 @@ const (
 	restarted    evidence = "had started again"
 	ailing       evidence = "is on a host that ails"
 	outrun       evidence = "gave way, for it had more to replay or less room"
+	deposed      evidence = "was deposed by a seat that could not be elected"
 	reseated     evidence = "had its seat moved to another host"
 )
 

@@ -105,6 +105,14 @@ func (g *group) loseLeader(e evidence) {
 	}
 }
 
+// standInstead is for a seat that is asked to elect one whose log is behind its own. If that has stood late, it may have deposed the
+// winner of an election, and nobody but the seats with the winner's entries can follow. They have no leader to probe.
+func (g *group) standInstead() {
+	if g.leaderID == 0 && g.watch.heard != 0 {
+		g.loseLeader(deposed)
+	}
+}
+
 // turn staggers the seats' elections.
 func (g *group) turn() int64 {
 	return int64(g.seat)*3*millisecond + g.n.cfg.Rand.Int64N(2*millisecond)
