@@ -44,3 +44,15 @@ Build each benchmark with clang 19, freestanding, at `-O3 -march=rv64gcv_zfh_zvf
 Record that on one core, and divide the cycles of the version's functions by its calls. The board's time is as in [modelled-cores.md](modelled-cores.md#against-real-boards), but scaled to the exact size.
 The search tries each number of `cycles` and `vector` at 0.5, 0.75, 1.25, 1.5 and 2 times its value, and one more and less, for four rounds. It keeps a gain of over 0.002, and times two samples of each loop.
 The boards' scalar versions were built with other flags: `boring` of chacha20 is four times too slow for the C920v2 here, which is among its wrong fitted winners.
+
+# The second design, and a second blind trial
+
+## The rules
+These were committed, with the design and [the scripts](experiments/blind-boards), before any time of these boards was read. Only the names of their versions and their sizes had been, to build the programs.
+- **Boards:** all that are real, have RVV 1.0 and at least 15 of the benchmarks, and had not been used. SiFive's P870 (out of order, `vlen` 128, rvv-bench a9fa15f), SiFive's X280 (in order, 512, eb05bbf), and XuanTie's C908 (in order, 128, a406592). The X60's page calls the C908 its near relative, so that is the easiest.
+- **The halves** are as before. The held-back one has 9, 7 and 8 benchmarks on them: 24.
+- **A loop's time** is the mean over the five sizes nearest to the old one, on both sides, with the benchmark's own random alignments. The timer's cycles are taken off the board's.
+- **The fit** is one run of `fit.py` for each board, as committed. It reads the board's table of single instructions and the fitted half. Nobody reads the page's text, and nothing is set by hand.
+- **Three designs** are fitted: the first; its keys with the second's search; and the second.
+- **The verdict** is one run of `verdict.py`, by `rookery model`. The goal is a median error under 25% on each board, and 20 of the 24 winners, which is 9 in 11.
+- **The new keys are kept** if they have more winners in all than each of the other two, or as many and a lower median error on two boards.

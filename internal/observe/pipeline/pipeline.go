@@ -6,6 +6,8 @@
 package pipeline
 
 import (
+	"cmp"
+
 	"rookery/internal/control/chip/config"
 	"rookery/internal/riscv"
 	"rookery/internal/riscv/trace"
@@ -65,6 +67,7 @@ const (
 	floatUnit
 	floatDivider
 	vectorUnit
+	storeUnit
 	customUnit
 	units
 )
@@ -106,12 +109,16 @@ func New(pace config.Pace) *Core {
 		setLength:   {v.SetLength, 0, noUnit, Vectors, Vectors},
 
 		vectorAdd: computes(v.Add), vectorLogic: computes(v.Logic), vectorShift: computes(v.Shift),
+		vectorSlide: computes(cmp.Or(v.Slide, v.Shift)), vectorCompare: computes(cmp.Or(v.Compare, v.Shift)), vectorExtend: computes(cmp.Or(v.Extend, v.Shift)),
 		vectorMultiply: computes(v.Multiply), vectorMultiply64: computes(v.Multiply64), vectorDivide: computes(v.Divide),
 		vectorFloat: computes(v.Float), vectorFloatDivide: computes(v.FloatDivide),
 		vectorReduce: computes(v.Reduce), vectorGather: computes(v.Gather), vectorCompress: computes(v.Compress),
 		vectorToScalar: {v.ToScalar, v.ToScalarInterval, vectorUnit, Vectors, Vectors},
 		vectorLoad:     moves(v.Load), vectorStore: moves(v.Store), segmentLoad: moves(v.SegmentLoad), segmentStore: moves(v.SegmentStore),
-		strided: moves(v.Strided), indexed: moves(v.Indexed),
+		strided: moves(v.Strided), stridedStore: moves(cmp.Or(v.StridedStore, v.Strided)), indexed: moves(v.Indexed),
+	}
+	if v.StoreUnit {
+		c.prices[vectorStore].unit, c.prices[segmentStore].unit = storeUnit, storeUnit
 	}
 	c.lines[inL2].latency, c.lines[inL2].interval = s.L2, s.L2Interval
 	c.lines[inL3].latency, c.lines[inL3].interval = s.L3, s.L3Interval
@@ -155,6 +162,9 @@ type run struct {
 	units   [units]moment
 	storing bool                      // the last vector access did
 	retired [config.MaxWindow]float64 // by the instruction's number
+	// begun has, for each of the last vector instructions, when it and all before it had started. There have been so many.
+	begun       [config.MaxQueue]float64
+	vectorCount uint
 
 	buses  [levels]float64
 	misses [config.MaxMisses]float64
@@ -185,6 +195,9 @@ func (c *Core) Time(w *Window, costs []Cost) {
 			if i >= c.timing.Window {
 				ready.await(moment{r.retired[(i-c.timing.Window)%config.MaxWindow], Issue})
 			}
+			if queue := uint(c.timing.Vector.Queue); in.vector != nil && queue > 0 {
+				ready.await(moment{r.begun[(r.vectorCount-queue)%config.MaxQueue], Vectors})
+			}
 			r.issue(ready.at)
 		}
 		start, done := r.execute(in, ready)
@@ -196,6 +209,8 @@ func (c *Core) Time(w *Window, costs []Cost) {
 			reached.cause = ready.cause
 		}
 		if in.vector != nil {
+			r.begun[r.vectorCount%config.MaxQueue] = max(start.at, r.begun[(r.vectorCount-1)%config.MaxQueue])
+			r.vectorCount++
 			r.open = moment{r.cycle + c.timing.Vector.Dispatch*(in.vector.registers-1), Vectors}
 			if in.vector.firstFault { // which may change vl
 				r.open.await(done)
@@ -359,6 +374,9 @@ func (r *run) bring(line uint64, code bool, from level, at float64) (sent, there
 	return sent, *free
 }
 
+// alignment is the bytes of the 128 bits for which a vector instruction has its cost.
+const alignment = 16
+
 // vectorCycles is for how long a vector instruction holds its unit.
 func (r *run) vectorCycles(in *instruction) float64 {
 	v := &r.timing.Vector
@@ -366,7 +384,15 @@ func (r *run) vectorCycles(in *instruction) float64 {
 	if v.SkipsTail {
 		size *= float64(in.filled)
 	}
-	busy := max(r.prices[in.class].interval*size, 1)
+	rate := r.prices[in.class].interval
+	switch {
+	case in.class < vectorLoad || in.class > segmentStore || in.address%alignment == 0:
+	case in.vector.stores:
+		rate += v.MisalignedStore
+	default:
+		rate += v.MisalignedLoad
+	}
+	busy := max(rate*size, 1/float64(max(v.Units, 1)))
 	if in.class >= vectorLoad && in.vector.stores != r.storing {
 		busy, r.storing = busy+v.Turnaround, in.vector.stores
 	}

@@ -13,14 +13,16 @@ import (
 
 // Each has a0 as its first source. Those of a chain write it too.
 const (
-	add, addChain           = 0x00c506b3, 0x00c50533
-	multiplyWord, mulChain  = 0x02c506b3, 0x02c50533
-	divideWord              = 0x02c546b3
-	loadWord, loadChain     = 0x00053683, 0x00053503
-	floatChain              = 0x02b57553
-	vectorAddWord           = 0x030c0457 // v8 = v16 + v24
-	vectorGatherWord        = 0x330c0457
-	residentBytes, measured = 1 << 30, 4000
+	add, addChain                   = 0x00c506b3, 0x00c50533
+	multiplyWord, mulChain          = 0x02c506b3, 0x02c50533
+	divideWord                      = 0x02c546b3
+	loadWord, loadChain             = 0x00053683, 0x00053503
+	floatChain                      = 0x02b57553
+	vectorAddWord                   = 0x030c0457 // v8 = v16 + v24
+	vectorGatherWord                = 0x330c0457
+	vectorSlideWord                 = 0x3d00b457             // v8 = v16, down by one
+	vectorLoadWord, vectorStoreWord = 0x02050407, 0x02050827 // v8 and v16
+	residentBytes, measured         = 1 << 30, 4000
 )
 
 // A stretch is a loop whose nth instruction is given by next, with the address in a0.
@@ -84,6 +86,12 @@ func TestCyclesFollowFromTheKeys(t *testing.T) {
 		}
 		return 0x00c507b3, 0
 	}}
+	at := func(address uint64, words ...uint32) stretch {
+		return stretch{next: func(n uint64) (uint32, uint64) { return words[n%uint64(len(words))], address }}
+	}
+	const accesses = "vector = {load = 2, store = 3, misaligned_load = 1, misaligned_store = 4"
+	// A load, a sum that needs it, and a sum that does not.
+	waiting := at(0, vectorLoadWord, 0x02840857, 0x038c0257)
 	for name, c := range map[string]struct {
 		stretch
 		keys   string
@@ -110,6 +118,16 @@ func TestCyclesFollowFromTheKeys(t *testing.T) {
 		"sums of two registers":   {group(vectorAddWord, 1), vectors, 2, Issue},
 		"sums of eight":           {group(vectorAddWord, 3), vectors, 8, Vectors},
 		"sums of 16 bytes":        {group(vectorAddWord, 3), "vector = {add = 3, skips_tail = true}", 3, Vectors},
+		"two sums a cycle":        {group(vectorAddWord, 0), "issue_width = 4\nvector = {add = 0.1, units = 2}", 0.5, Issue},
+		"a slide as a shift":      {group(vectorSlideWord, 0), "vector = {shift = 3}", 6, Vectors},
+		"a slide":                 {group(vectorSlideWord, 0), "vector = {shift = 3, slide = 5}", 10, Vectors},
+		"an aligned load":         {at(48, vectorLoadWord), accesses + "}", 4, Vectors},
+		"a misaligned load":       {at(8, vectorLoadWord), accesses + "}", 6, Vectors},
+		"a misaligned store":      {at(8, vectorStoreWord), accesses + "}", 14, Vectors},
+		"loads and stores":        {at(0, vectorLoadWord, vectorStoreWord), accesses + "}", (4 + 6) / 2, Vectors},
+		"stores beside loads":     {at(0, vectorLoadWord, vectorStoreWord), accesses + ", store_unit = true}", 6 / 2, Vectors},
+		"a long queue":            {waiting, "window = 256\nvector = {load_latency = 28}", 1, Issue},
+		"a short queue":           {waiting, "window = 256\nvector = {load_latency = 28, queue = 1}", (28 + 1.0) / 3, Vectors},
 		"a gather of eight":       {group(vectorGatherWord, 3), vectors, 256, Vectors},
 	} {
 		got := c.on(t, c.keys)

@@ -68,6 +68,9 @@ const (
 	vectorAdd
 	vectorLogic
 	vectorShift
+	vectorSlide
+	vectorCompare
+	vectorExtend
 	vectorMultiply
 	vectorMultiply64
 	vectorDivide
@@ -82,6 +85,7 @@ const (
 	segmentLoad
 	segmentStore
 	strided
+	stridedStore
 	indexed
 	classes
 )
@@ -219,7 +223,7 @@ func decodeVector(o operation, t vector.Type, size int) *operation {
 		v.size, v.table = v.size*float64(groups.A.Count), groups.A
 	case vectorToScalar:
 		v.size, v.most = 1, 0
-	case strided, indexed:
+	case strided, stridedStore, indexed:
 		v.size = float64(v.most)
 		if in.Fields > longestSegment {
 			v.size *= float64(in.Fields)
@@ -248,6 +252,9 @@ func vectorClass(in *vector.Inst, t vector.Type) class {
 	case op == vector.Indexed:
 		return indexed
 	case op == vector.Strided || op != vector.WholeRegisters && op >= vector.UnitStride && in.Fields > longestSegment:
+		if storing {
+			return stridedStore
+		}
 		return strided
 	case op != vector.WholeRegisters && op >= vector.UnitStride && in.Fields > 1:
 		if storing {
@@ -294,6 +301,12 @@ func arithmeticClass(in *vector.Inst, t vector.Type) class {
 		return vectorAdd
 	case vector.And, vector.Or, vector.Xor, vector.AndNot, vector.OrNot, vector.Nand, vector.Nor, vector.Xnor, vector.Merge, vector.MoveWhole:
 		return vectorLogic
+	case vector.SlideUp, vector.SlideDown, vector.SlideOneUp, vector.SlideOneDown, vector.Gather: // of one element
+		return vectorSlide
+	case vector.Equal, vector.NotEqual, vector.Less, vector.LessOrEqual, vector.Greater, vector.GreaterOrEqual:
+		return vectorCompare
+	case vector.Extend, vector.AddCarry, vector.SubBorrow, vector.Index, vector.Iota:
+		return vectorExtend
 	}
 	return vectorShift
 }

@@ -88,6 +88,10 @@ type VectorCycles struct {
 	Float       float64 `toml:"float" json:"float"`
 	FloatDivide float64 `toml:"float_divide" json:"float_divide"`
 	Reduce      float64 `toml:"reduce" json:"reduce"`
+	// These three cost what Shift does, if they are zero.
+	Slide   float64 `toml:"slide" json:"slide"`
+	Compare float64 `toml:"compare" json:"compare"`
+	Extend  float64 `toml:"extend" json:"extend"`
 	// These two are also multiplied by the number of registers in the group.
 	Gather   float64 `toml:"gather" json:"gather"`
 	Compress float64 `toml:"compress" json:"compress"`
@@ -96,13 +100,23 @@ type VectorCycles struct {
 	Store        float64 `toml:"store" json:"store"`
 	SegmentLoad  float64 `toml:"segment_load" json:"segment_load"`
 	SegmentStore float64 `toml:"segment_store" json:"segment_store"`
+	// These two are added to those four, where the address is no multiple of 16.
+	MisalignedLoad  float64 `toml:"misaligned_load" json:"misaligned_load"`
+	MisalignedStore float64 `toml:"misaligned_store" json:"misaligned_store"`
 	// These two are added once to an instruction: a load that follows a store or the other way round, and a fault-only-first load.
 	Turnaround float64 `toml:"turnaround" json:"turnaround"`
 	FirstFault float64 `toml:"first_fault" json:"first_fault"`
-	// These two are for each element.
-	Strided float64 `toml:"strided" json:"strided"`
-	Indexed float64 `toml:"indexed" json:"indexed"`
+	// These three are for each element. A StridedStore of zero costs what Strided does.
+	StridedStore float64 `toml:"strided_store" json:"strided_store"`
+	Strided      float64 `toml:"strided" json:"strided"`
+	Indexed      float64 `toml:"indexed" json:"indexed"`
 
+	// Units is how many instructions may start in a cycle, if their costs allow it. Zero stands for one.
+	Units int `toml:"units" json:"units"`
+	// Queue is how many may wait to start, in a core that is out of order. Zero leaves that to the window.
+	Queue int `toml:"queue" json:"queue"`
+	// StoreUnit says that stores to consecutive addresses go beside loads.
+	StoreUnit bool `toml:"store_unit" json:"store_unit"`
 	// SkipsTail says that only the elements below vl take time. Otherwise the whole group does.
 	SkipsTail bool `toml:"skips_tail" json:"skips_tail"`
 }
@@ -110,8 +124,8 @@ type VectorCycles struct {
 const (
 	// CacheLine is the bytes in a line of every cache.
 	CacheLine = 64
-	// MaxWindow and MaxMisses bound those keys.
-	MaxWindow, MaxMisses = 1024, 64
+	// MaxWindow, MaxMisses and MaxQueue bound those keys.
+	MaxWindow, MaxMisses, MaxQueue = 1024, 64, 64
 	// Each timing is simulated by itself, and a cache takes the host a sixteenth of its size for each thread.
 	maxTimings           = 16
 	maxCache   CacheSize = 256 << 20
@@ -167,6 +181,7 @@ func (t Timing) check() error {
 		t.L1I.check("l1i", "l1_ways", t.L1Ways), t.L1D.check("l1d", "l1_ways", t.L1Ways),
 		t.L2.check("l2", "l2_ways", t.L2Ways), t.L3.check("l3", "l3_ways", t.L3Ways),
 		t.Prefetch.check("prefetch", "none", "streams"), t.MemoryLatency.atMost("memory_latency", maxHop),
+		inRange("vector.units", t.Vector.Units, 0, 16), inRange("vector.queue", t.Vector.Queue, 0, MaxQueue),
 		checkCycles("cycles", t.Cycles), checkCycles("vector", t.Vector))
 	switch {
 	case err != nil:
