@@ -56,3 +56,5 @@ These were committed, with the design and [the scripts](experiments/blind-boards
 - **Three designs** are fitted: the first; its keys with the second's search; and the second.
 - **The verdict** is one run of `verdict.py`, by `rookery model`. The goal is a median error under 25% on each board, and 20 of the 24 winners, which is 9 in 11.
 - **The new keys are kept** if they have more winners in all than each of the other two, or as many and a lower median error on two boards.
+
+Two faults of the scripts were mended after the fits and before the verdict, with the held-back times still unread. The P870's pages divide their figures by 20 as they draw them, which the fitted half showed as an error of 800%, so its fits were run again. And the older `poly1305` reads `instret`, which was taken for the end of a call.

@@ -15,6 +15,8 @@ def variants(board, bench):
     text, found = re.sub(r'<!--.*?-->', '', open(path).read(), flags=re.S), []
     for labels, data in re.findall(r'labels: (\[.*?\]),\s*data: \[(.*?)\]\s*,?\s*\]\s*,?\s*}', text, flags=re.S):
         rows = [[float(x) for x in re.findall(r'[\d.]+', row)] for row in data.split(']')]
+        if scale := re.search(r'data\[j\]\[k\] / (\d+)', text):  # the page's timer is so much slower than the core
+            rows[1:] = [[x / int(scale[1]) for x in row] for row in rows[1:]]
         found.append((rows[0], dict(zip(re.findall(r'"(.*?)"', labels)[1:], rows[1:]))))
     return found
 
