@@ -200,7 +200,8 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [modelled-cores.md](modelled-cores.md): cycles come from samples that fit any core; the errors against two boards and gem5.
 - [modelled-fabric.md](modelled-fabric.md): each call's real messages are played on a network; barriers; the critical path.
 - [records.md](records.md): a record is what the client was told, and what playing one costs.
-- [blind-boards.md](blind-boards.md): a blind trial of those cores on two more boards, which met the error and missed the winners.
+- [blind-boards.md](blind-boards.md): two designs of those cores and two blind trials, on five boards. Both missed the winners.
+- [trusting-the-model.md](trusting-the-model.md): each goal of the modelled time, with its figure, how to repeat it, and the miss.
 - [custom-instructions.md](custom-instructions.md): an instruction of the designer's is a pure function on a core of its own.
 - [a-million-files.md](a-million-files.md): the export's proxy goes to the files.
 

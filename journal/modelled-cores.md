@@ -62,7 +62,7 @@ Ten of those 63 loops got no sample, and are not counted: they were one phase of
 Run it with `--record` on a core with `vlen = 256`, and take the function's cycles from `rookery model`. The size is 8,192 elements, but 2,048 for byteswap and 1,024 for mandelbrot.
 From the board take the median of the five nearest sizes, less the least time of any version at size 1, which is the timer's. Versions called `autovec` or `libc` are left out, since they are another compiler's or library's.
 
-A later trial on two other boards was blind: [blind-boards.md](blind-boards.md).
+Two later trials were blind, and the models were fitted anew: [blind-boards.md](blind-boards.md).
 
 ## Against gem5
 gem5 26.0 (253fdb8), in its mode that emulates system calls, with `RiscvMinorCPU` as it comes, at 3 GHz. Both first caches have 32 KiB, 4 ways and latencies of 2. L2 has 256 KiB, 8 ways and latencies of 20.

@@ -24,15 +24,32 @@ Threads that the kernels gathered send nothing, though the model spreads them. S
 | one time for each link, from which it is free | A message that is followed to its end books links in the future, and would keep earlier ones from them. Not built |
 | **a calendar for each link and core** | Any order of booking fills the gaps. Whoever is planned first goes first |
 
-A message costs the model about a microsecond in each playing, and a report has two to six playings. So the naive storm, with 1.6 million messages, is the slowest thing to model. The last part's playings now run side by side.
+A message costs the model about a microsecond in each playing, and a report has two to six playings. So the naive storm, with 1.6 million messages, was the slowest thing to model. The last part's playings run side by side.
+
+## A broadcast as a whole
+The storm took 3.0 to 3.7 s of CPU to model, against 5 s to run, and 65% of that was `calendar.book`: about 900 bookings for each broadcast.
+Each core's broadcast is now sent once, message by message, on an empty network. That gives its length, and for each link and core the time that it takes there and how much of the broadcast is left afterwards. So any topology and replication work with no code of their own.
+A later broadcast books each of those shares once, 190 on this mesh, and ends when the one that is most behind allows.
+
+| a share is booked | CPU | the storm, against its messages one by one, on six fabrics | its median `munmap` |
+|---|---|---|---|
+| from when its first message would come | 0.68 s | −0.3% to +5.9% | 0 to +14% |
+| **from the broadcast's start** | **0.36 s** | −0.1% to +2.4% | 0 to +7% |
+
+The second is faster because the spans merge at the front of each calendar, which stays short. The six were the tutorial's mesh, with links of 1 GB/s and 256 MB/s, with hops of 200 ns, with 3 replicas, and a ring. The revokes' times moved by under 1%, and their 99th percentile by up to 35%.
+**A wrong guess:** that it would be within a tenth everywhere. On 16 cores with links of 1 GB/s, 4 of 24 crowded cases are not: from 18% faster on a crossbar to 15% slower on a torus with replicas. One by one, a delay of the requests adds to one of the answers, and here only the greater counts.
+`TestBroadcastsTakeAsLongAsTheirMessages` holds it to the fifth that the manual states, to equality on an empty network, and to the same load on every link.
+
+The page that bounces was then the slowest, at 0.43 s for a run of 4.1. Searching a calendar from its last booking gives the same report in 0.37 s, and costs the storm 0.02 s.
+Sending a stretch's pages in 8 or 4 batches for 16 took 0.25 and 0.18 s, but made the 99th percentile of a fault 3 and 10 times as long, and was not kept.
 
 ## Against arithmetic
 No measurement of a message fabric was found. `TestBroadcastUnmapsSaturateWhereArithmeticSays` has 64 cores on a mesh unmap flat out.
 
 | the limit | unmaps a second, by arithmetic | modelled |
 |---|---|---|
-| links of 256 MB/s: each middle link carries 4 messages for an unmap | 1,000,000 | 992,000 |
-| 500 cycles for a message, at 1 GHz: 126 messages for an unmap, over 64 cores | 1,014,000 | 1,008,000 |
+| links of 256 MB/s: each middle link carries 4 messages for an unmap | 1,000,000 | 994,000 |
+| 500 cycles for a message, at 1 GHz: 126 messages for an unmap, over 64 cores | 1,014,000 | 1,004,000 |
 
 Unmaps to one holder go over 20 times as fast on both.
 

@@ -55,3 +55,4 @@ The design that would remove the first two rows is a counter for each block besi
 
 The tutorial's storm takes 0.29 s to model with unmaps to holders, and 3.2 s with broadcasts, against 6.4 s for its run: **a half, where the goal is a tenth.** Of that, 60% is `calendar.book`.
 Its 1.65 million messages make about seven bookings each in each of two to six playings. A tenth would leave under 25 ns for a booking with all else, so it needs broadcasts booked as a whole, by link.
+[That was built](modelled-fabric.md#a-broadcast-as-a-whole), and the storm now takes 7 to 9%.

@@ -10,6 +10,8 @@ type calendar struct {
 	spans []span
 	// busy is all that has been booked.
 	busy float64
+	// last is where the last search ended.
+	last int
 }
 
 type span struct{ from, to float64 }
@@ -48,17 +50,23 @@ func (c *calendar) book(now, at, length float64) (start, end float64) {
 	return start, taken.to
 }
 
-// after returns the first span that does not end before a time. Most are booked near the end, so it looks from there in growing steps.
+// after returns the first span that does not end before a time. Most are booked near the last that was, so it looks from there in growing steps.
 func (c *calendar) after(time float64) int {
-	low, high := 0, len(c.spans)
-	for step := 1; high > low; step *= 2 {
-		probe := max(high-step, (low+high)/2)
-		if c.spans[probe].to < time {
-			low, step = probe+1, len(c.spans)
-		} else {
-			high = probe
-		}
-		step = min(step, len(c.spans))
+	low := min(c.last, len(c.spans))
+	high := low
+	for step := 1; high < len(c.spans) && c.spans[high].to < time; step *= 2 {
+		low, high = high+1, min(high+step, len(c.spans))
 	}
+	for step := 1; low > 0 && c.spans[low-1].to >= time; step *= 2 {
+		low, high = max(low-step, 0), low-1
+	}
+	for low < high {
+		if middle := (low + high) / 2; c.spans[middle].to < time {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	c.last = low
 	return low
 }

@@ -22,7 +22,7 @@ def variants(board, bench):
 
 def sizes(board, bench):
     """The five that are nearest to the middle one."""
-    middle = dict(byteswap=2048, mandelbrot=1024).get(bench, 8192)
+    middle = 4 << 20 if os.environ.get('LARGE') else dict(byteswap=2048, mandelbrot=1024).get(bench, 8192)
     return sorted(int(n) for n in sorted(variants(board, bench)[0][0], key=lambda n: max(n / middle, middle / n))[:5])
 
 def times(board, bench, variant):

@@ -36,10 +36,10 @@ def build(board, bench):
         open(f'{src}/{file}', 'w').write(text)
     edit('bench/bench.h', lambda s: s[:s.index('static void\nbench_run')] + DRIVER + s[s.index('#define BENCH_BEG'):])
     edit('bench/bench.h', lambda s: re.sub(r'\trandState\.[xy] .*\n', '', s))
-    edit('bench/config.h', lambda s: s.replace('1024*1024*32', '1024*512'))
+    edit('bench/config.h', lambda s: s.replace('1024*1024*32', '1024*1024*64' if os.environ.get('LARGE') else '1024*512'))
     subprocess.run(['clang-19', '--target=riscv64-linux-gnu', '-march=rv64gcv_zfh_zvfh_zba_zbb_zbs' + '_zvbb' * ('rvv_vrev8_m1' in variants(board, 'byteswap')[0][1]), '-O3', '-w', '-nostdlib', '-static', '-fno-builtin',
                     '-ffreestanding', '-fuse-ld=lld', '-Wl,-e,begin', '-DSIZES=' + ','.join(map(str, sizes(board, bench))),
                     f'{name}.c', f'-DINC={name}.S', 'template.S', '-o', os.path.abspath(f'{out}/{bench}')], cwd=src + '/bench', check=True)
     subprocess.run(['rm', '-r', src])
 with ThreadPoolExecutor(6) as pool:
-    list(pool.map(lambda job: build(*job), [(board, bench) for board in sys.argv[1:] for bench in FITTED + HELD]))
+    list(pool.map(lambda job: build(*job), [(board, bench) for board in sys.argv[1:] for bench in FITTED * ('LARGE' not in os.environ) + HELD]))

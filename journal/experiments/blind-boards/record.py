@@ -10,7 +10,7 @@ def loops(board):
 def cores(board):
     return f'isa = "rv64gcv_zfh_zvfh_zba_zbb_zbs_zvbb"\nvlen = {BOARDS[board][2]}\nclock = "2GHz"\n'
 def record(board, bench, _, name, version, instructions):
-    subprocess.run([WORK + '/rookery0', 'run', '--chip', f'{WORK}/rec/{board}.toml', '--record', f'{WORK}/rec/{board}.{bench}.{name}.rec', f'{WORK}/bin/{board}/{bench}',
+    subprocess.run([WORK + '/rookery', 'run', '--chip', f'{WORK}/rec/{board}.toml', '--record', f'{WORK}/rec/{board}.{bench}.{name}.rec', f'{WORK}/bin/{board}/{bench}',
                     '0', str(version), str(calls(bench, instructions) // 10), '10'], check=True, stdout=subprocess.DEVNULL)
 if __name__ == '__main__':
     os.makedirs(WORK + '/rec', exist_ok=True)

@@ -33,4 +33,4 @@ class Rig:
             right += self.real[mine] <= 1.1 * self.real[best]
             if show and self.real[mine] > 1.1 * self.real[best]:
                 print(f'  {g[0]}: {self.names[mine][2]} for {self.names[best][2]}, {self.real[mine] / self.real[best]:.2f}')
-        return f'{len(errors)} loops, median {statistics.median(errors):.0%}, 9 in 10 {sorted(errors)[len(errors) * 9 // 10]:.0%}, winners {right}/{len(groups)}'
+        return f'{len(errors)} loops, median {statistics.median(errors):.1%}, 9 in 10 {sorted(errors)[len(errors) * 9 // 10]:.0%}, winners {right}/{len(groups)}'

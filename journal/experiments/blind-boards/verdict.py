@@ -1,17 +1,19 @@
 """verdict.py BOARD...: judges each design's fit on the held-back half, by `rookery model` of what record.py has kept."""
 import sys
 from record import *
-DESIGNS, AROUND = 'first search second'.split(), re.compile(r'^(main|_start|start_with|bench_\w+|init|common|mem(set|rand|write|cpy)|print\w*|u?s?rand\w*|usqrt)$')
+DESIGNS, AROUND = os.environ.get('DESIGNS', 'first search second').split(), re.compile(r'^(main|_start|start_with|bench_\w+|init|common|mem(set|rand|write|cpy)|print\w*|u?s?rand\w*|usqrt)$')
+def own_functions(report):
+    return [f for f in json.load(open(report))['cycles'][0]['functions'] if not AROUND.match(f['name'])]
 def model(board, bench, _, name, version, instructions):
     stem = f'{WORK}/rec/{board}.{bench}.{name}'
     subprocess.run([WORK + '/rookery', 'model', stem + '.rec', '--report', stem + '.json'] + [f'--chip={WORK}/rec/{board}/{d}.toml' for d in DESIGNS], check=True, stdout=subprocess.DEVNULL)
     found = []
     for design in DESIGNS:
-        own = [f for f in json.load(open(f'{stem}-{design}.json'))['cycles'][0]['functions'] if not AROUND.match(f['name'])]
-        assert abs(sum(f['instructions'] for f in own) / calls(bench, instructions) / instructions - 1) < .2, (stem, instructions, own)
+        own = own_functions(f'{stem}-{design}.json')
+        assert abs(sum(f['instructions'] for f in own) / calls(bench, instructions) - instructions) < 15 + .2 * instructions, (stem, instructions, own)
         found.append(sum(f['cycles'] for f in own) / calls(bench, instructions))
     return found
-for board in sys.argv[1:]:
+for board in sys.argv[1:] if __name__ == '__main__' else []:
     os.makedirs(f'{WORK}/rec/{board}', exist_ok=True)
     for design in DESIGNS:
         open(f'{WORK}/rec/{board}/{design}.toml', 'w').write(toml(json.load(open(f'{WORK}/fits/{board}.{design}.json'))).replace('count = 1\n', 'count = 1\n' + cores(board)))

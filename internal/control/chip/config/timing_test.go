@@ -80,7 +80,7 @@ func TestABadKeyOfTheModelIsNamed(t *testing.T) {
 		manyClocks += fourCores + "model = 'x60'\nclock = '1" + strings.Repeat("0", i%6) + []string{"Hz", "1Hz", "2Hz"}[i/6] + "'\n"
 	}
 	for _, c := range [][2]string{
-		{fourCores + "model = 'x6'", `cores.model is "x6", and must be one of "a100", "c920", "minor"`},
+		{fourCores + "model = 'x6'", `cores.model is "x6", and must be one of "a100", "c908", "c920", "minor"`},
 		{fourCores + "model = ''", "cores.model"},
 		{fourCores + "model = 60", "cores.model"},
 		{fourCores + "issue_witdh = 2", `unknown key "cores.issue_witdh"`},
