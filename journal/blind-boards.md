@@ -90,7 +90,7 @@ This was on the four boards that had been seen, whose other halves therefore cho
 |---|---|---|
 | the first | 24 | 11, 18, 10, 21 |
 | its keys, with the new search and first guesses | 26 | 6, 17, 9, 22 |
-| all of the following | 31 | 10, 16, 6, 10 |
+| with all that the next six rows leave out | 31 | 10, 16, 6, 10 |
 | without costs for a misaligned access | 26 | 11, 17, 8, 11 |
 | without classes for slides, comparisons, extensions and strided stores | 30 | 10, 19, 5, 14 |
 | without a bound on the vector instructions that wait | 30 | 10, 16, 6, 13 |
@@ -98,10 +98,10 @@ This was on the four boards that had been seen, whose other halves therefore cho
 | without a cost for each LMUL | 32 | 7, 14, 6, 10 |
 | without a delay of issue after `vsetvl` | 31 | 10, 16, 6, 8 |
 | with each vector unit in order | 31 | 10, 11, 6, 15 |
-| without those last three | 31 | 7, 18, 7, 9 |
+| without the cost for each LMUL and the delay | 31 | 7, 18, 7, 9 |
 | that, with a fixed cost for each load and store | 30 | 9, 17, 6, 10 |
 | that, with alignment as its only new key | 27 | 9, 19, 5, 17 |
-| **as tried blind:** without those three, and with the search's last rule | **31** | 7, 18, 7, 12 |
+| **as tried blind:** without those two, and with the search's last rule | **31** | 7, 18, 7, 12 |
 
 **A wrong guess:** that a cost for each LMUL was what the model lacked. It fits the fitted half better, and the other no better. [Its patch](experiments/blind-boards/by-lmul.patch) is for 7e5fe549, and has the other keys that lost. Alignment is most of the gain.
 
