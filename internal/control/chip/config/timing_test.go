@@ -80,7 +80,7 @@ func TestABadKeyOfTheModelIsNamed(t *testing.T) {
 		manyClocks += fourCores + "model = 'x60'\nclock = '1" + strings.Repeat("0", i%6) + []string{"Hz", "1Hz", "2Hz"}[i/6] + "'\n"
 	}
 	for _, c := range [][2]string{
-		{fourCores + "model = 'x6'", `cores.model is "x6", and must be one of "a100", "c920", "minor"`},
+		{fourCores + "model = 'x6'", `cores.model is "x6", and must be one of "a100", "c908", "c920", "minor"`},
 		{fourCores + "model = ''", "cores.model"},
 		{fourCores + "model = 60", "cores.model"},
 		{fourCores + "issue_witdh = 2", `unknown key "cores.issue_witdh"`},
@@ -102,6 +102,11 @@ func TestABadKeyOfTheModelIsNamed(t *testing.T) {
 		{fourCores + "cycles = {divide = -1}", "cycles.divide is -1"},
 		{fourCores + "cycles = {load = nan}", "cycles.load is NaN"},
 		{fourCores + "vector = {gather = inf}", "vector.gather is +Inf"},
+		{fourCores + "vector = {misaligned_store = -1}", "vector.misaligned_store is -1"},
+		{fourCores + "vector = {units = 17}", "vector.units is 17"},
+		{fourCores + "vector = {queue = 65}", "vector.queue is 65"},
+		{fourCores + "vector = {queue = 1.5}", "cores.vector.queue"},
+		{fourCores + "vector = {store_unit = 1}", "cores.vector.store_unit"},
 		{manyClocks, "17 different models or clocks"},
 		{fabric + "topology = 'hypercube'", "fabric.topology"},
 		{fabric + "topology = 'mesh 0x4'", "fabric.topology"},
