@@ -87,7 +87,7 @@ func faultCommand() *cobra.Command {
 }
 
 // slowing reads the arguments HOST and DURATION.
-func slowing(slow func(*chip.Chip, int, time.Duration) error) func(*chip.Chip, []string) error {
+func slowing(slow func(*chip.Chip, time.Duration, ...int) error) func(*chip.Chip, []string) error {
 	return func(c *chip.Chip, args []string) error {
 		host, err := c.HostNamed(args[0])
 		if err != nil {
@@ -97,7 +97,7 @@ func slowing(slow func(*chip.Chip, int, time.Duration) error) func(*chip.Chip, [
 		if err != nil {
 			return fmt.Errorf("%q is not a delay: write it like 400ms", args[1])
 		}
-		return slow(c, host, d)
+		return slow(c, d, host)
 	}
 }
 

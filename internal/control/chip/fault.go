@@ -106,23 +106,24 @@ func (c *Chip) changeNetwork(ids []int, change func(*hostnet.Faults)) error {
 	})
 }
 
-// SlowDisk adds so much to each sync on a host.
-func (c *Chip) SlowDisk(host int, d time.Duration) error {
-	return c.changeNetwork(nil, func(f *hostnet.Faults) { setDelay(&f.SlowDisks, host, d) })
+// SlowDisk adds so much to each sync on some hosts, all in one change.
+func (c *Chip) SlowDisk(d time.Duration, hosts ...int) error {
+	return c.changeNetwork(nil, func(f *hostnet.Faults) { setDelays(&f.SlowDisks, d, hosts) })
 }
 
-// SlowNetwork adds so much to each round trip between a host and another.
-func (c *Chip) SlowNetwork(host int, d time.Duration) error {
-	return c.changeNetwork(nil, func(f *hostnet.Faults) { setDelay(&f.SlowNetworks, host, d) })
+// SlowNetwork adds so much to each round trip between one of some hosts and another.
+func (c *Chip) SlowNetwork(d time.Duration, hosts ...int) error {
+	return c.changeNetwork(nil, func(f *hostnet.Faults) { setDelays(&f.SlowNetworks, d, hosts) })
 }
 
-func setDelay(delays *map[int]time.Duration, host int, d time.Duration) {
+func setDelays(delays *map[int]time.Duration, d time.Duration, hosts []int) {
 	if *delays == nil {
 		*delays = map[int]time.Duration{}
 	}
-	(*delays)[host] = d
-	if d == 0 {
-		delete(*delays, host)
+	for _, host := range hosts {
+		if (*delays)[host] = d; d == 0 {
+			delete(*delays, host)
+		}
 	}
 }
 

@@ -57,11 +57,11 @@ func (b *breaker) healable(err error) (mend func()) {
 }
 
 func (b *breaker) slowHost() {
-	b.ail("slow-host", func(host int) func() { return b.healable(b.chip.SlowDisk(host, slowSync)) })
+	b.ail("slow-host", func(host int) func() { return b.healable(b.chip.SlowDisk(slowSync, host)) })
 }
 
 func (b *breaker) slowNetwork() {
-	b.ail("slow-network", func(host int) func() { return b.healable(b.chip.SlowNetwork(host, slowTrip)) })
+	b.ail("slow-network", func(host int) func() { return b.healable(b.chip.SlowNetwork(slowTrip, host)) })
 }
 
 func (b *breaker) fullHost() {
@@ -102,9 +102,7 @@ func (b *breaker) slowEverywhere() {
 	if b.random.IntN(2) == 0 {
 		part, slow = "network", b.chip.SlowNetwork
 	}
-	for _, host := range b.members() {
-		b.try(slow(host, slowEnough))
-	}
+	b.try(slow(slowEnough, b.members()...)) // at once, or the first would be slow alone for a while
 	b.hold(Fault{Kind: "slow-everywhere", What: "every host has a slow " + part}, ailmentLasts, b.witnesses)
 	for _, h := range b.chip.Status(b.ctx).Hosts {
 		if strings.HasPrefix(h.Reason, "its "+part) {
