@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -92,10 +93,12 @@ func (c *Chip) EnterFromOutside(ctx context.Context) (Door, error) {
 		}
 		return err
 	})
-	if err == nil && door == nil {
+	if err != nil {
+		return nil, fmt.Errorf("cannot connect to the chip: %w", err)
+	} else if door == nil {
 		return nil, ErrDraining
 	}
-	return door, err
+	return door, nil
 }
 
 // A Drain has new jobs wait on one host, until it is closed.
@@ -162,7 +165,7 @@ func (c rpcClient) hold(ctx context.Context, host int, v verb) (net.Conn, error)
 	case o.Error == ErrDraining.Error():
 		err = ErrDraining
 	case o.Error != "":
-		err = errors.New(o.Error)
+		err = c.failureOf(host, o)
 	case err == nil:
 		return conn, conn.SetReadDeadline(time.Time{})
 	}

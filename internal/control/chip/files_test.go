@@ -124,6 +124,9 @@ func TestAJobWaitsForHostsThatAreStarting(t *testing.T) {
 	if err := laptop.Files().push(t.Context(), []image.Hash{noise(t, laptop, 1)}); !isUnreachable(err) {
 		t.Errorf("from outside, the error is not one that is tried again: %v", err)
 	}
+	if _, err := laptop.EnterFromOutside(t.Context()); err == nil || !strings.Contains(err.Error(), "cannot connect to the chip: host ") {
+		t.Errorf("a new job is told: %v", err)
+	}
 }
 
 // Two hosts with one store are one copy.

@@ -53,13 +53,22 @@ func (c rpcClient) askWith(ctx context.Context, host int, e rpc, write func(net.
 		}
 		return err
 	})
-	if err == nil && o.Error != "" {
-		err = fmt.Errorf("host %s: %s", c.HostName(host), o.Error)
-		if o.Unreachable {
-			err = unreachableError{err}
-		}
+	if err == nil {
+		err = c.failureOf(host, o)
 	}
 	return o, err
+}
+
+// failureOf is the error that a host has answered with, if any.
+func (c rpcClient) failureOf(host int, o outcome) error {
+	if o.Error == "" {
+		return nil
+	}
+	err := fmt.Errorf("host %s: %s", c.HostName(host), o.Error)
+	if o.Unreachable {
+		return unreachableError{err}
+	}
+	return err
 }
 
 // call sends an RPC to another host, and has the answer read.
