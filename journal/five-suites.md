@@ -44,6 +44,8 @@ Programs that test a kernel's corners by accident find what our own tests did no
 | Missing: `lo` as a virtual device with a `uevent`, and `ip_forward` | `udev-format`, `udev-spawn`, `sysctl-util` |
 
 ## What still differs
+strace and systemd [were run again later](a-compiler-teams-trial.md#the-suites), after three more of these were mended.
+
 | tests | want |
 |---|---|
 | strace's `inet-cmsg`, and the `trace_*` tests that draw it at random: four in the last run | IPv4's header options |

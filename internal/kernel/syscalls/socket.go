@@ -21,7 +21,7 @@ func init() {
 		Syscall{Name: "shutdown", Run: sysShutdown},
 		Syscall{Name: "getsockname", Run: func(c *Call) (uint64, error) { return socketName(c, false) }},
 		Syscall{Name: "getpeername", Run: func(c *Call) (uint64, error) { return socketName(c, true) }},
-		Syscall{Name: "setsockopt", Run: descriptorFirst(sysSetsockopt), Gap: "only the common options, of which those that tune a network are only remembered; no multicast, filters or UDP_*"},
+		Syscall{Name: "setsockopt", Run: descriptorFirst(sysSetsockopt), Gap: "only the common options, of which those that tune a network are only remembered; no multicast, filters, UDP_* or IP_OPTIONS for routers"},
 		Syscall{Name: "getsockopt", Run: sysGetsockopt, Gap: "only the options that setsockopt has, and the common facts; TCP_INFO counts nothing"},
 	)
 	declareIoctl(ioctlNumber(socket.AtMark{}), abi.SIOCATMARK)
