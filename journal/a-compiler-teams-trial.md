@@ -14,7 +14,7 @@ So the mends below have had tests and hunts, but no second user. All ran on thre
 | A report for each test, and `compare` | One table with geometric means, for two folders of three reports | this trial | |
 | The guest's CPU time | Right with no chip up, or with `ROOKERY_CPU_TIME=1` | this trial | **Not by default on a chip that stays up** |
 | Bad values | Four of four got a clear error, and 125 | this trial | |
-| Real packages | strace fails 2 of 1,405, and one more had not ended. systemd fails 8 of 322, and 2 more lack libraries | the suites | See *The suites*. sbuild, libuv, GLib and CPython were not run again |
+| Real packages | strace fails 2 of 1,405. systemd fails 8 of 322, and 2 more lack libraries | the suites | See *The suites*. sbuild, libuv, GLib and CPython were not run again |
 
 ## What the trial found
 | fault | now |
@@ -79,8 +79,8 @@ By [the same method](five-suites.md), both at once, with a limit of 100 s for ea
 
 | suite | pass | skip | fail |
 |---|--:|--:|---|
-| strace, without `qual_fault` | 1,056 | 346 | `clone-flags` wants `CLONE_FS` without `CLONE_VM`. `filter_seccomp-perf` wants a filter to be five times faster, and got two to four. KILLCHILD |
+| strace, without `qual_fault` | 1,056 | 347 | `clone-flags` wants `CLONE_FS` without `CLONE_VM`. `filter_seccomp-perf` wants a filter to be five times faster, and got two to four. |
 | systemd | 280 | 32 | `capability` wants raw sockets; `netlink`, `network`, `resolved-link` and `socket-netlink` more of netlink; `procfs-util` to write `pid_max`; `sd-device` `/sys/dev/char`; `mount-util` `MS_SHARED`. `dlopen-so` and `tpm2` lack libraries |
 
-Five of systemd's 280 passed only once their libraries had been installed. All that fail are documented gaps, but for the ratio of speeds.
+`kill_child` ran again with no such limit, and skipped itself after its own 750 s. Five of systemd's 280 passed only once their libraries had been installed. All that fail are documented gaps, but for the ratio of speeds.
 Mended: `PR_MCE_KILL`; `IP_OPTIONS` that only pad, with `IP_RECVOPTS`, `IP_RETOPTS` and `IP_RECVORIGDSTADDR`; and `FS_IOC_FIEMAP`, which is refused as on a tmpfs.
