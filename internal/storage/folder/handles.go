@@ -30,14 +30,15 @@ type heldFile struct {
 	fd              int
 	id              foldermsg.FileID
 	regular, mapped bool
+	immutable       bool // as the chip has been told
 	// These are as reportNameless has last found it.
 	version           foldermsg.Version
 	nameless, removed bool
 	users             foldermsg.Users
 	// known is the last version that the chip is sure to have been told of.
 	known foldermsg.Version
-	// writer is set while it is a program that a guest has open for writing.
-	writer *programWriter
+	// writer is as in writing.go, or nil.
+	writer *keptWriter
 }
 
 func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {

@@ -63,6 +63,8 @@ type server struct {
 	view   foldermsg.View
 	// restsAt is where the top was when its descriptor was closed, or "": see rest.
 	restsAt string
+	// leavers are closed once it rests, or is not about to: see Share.Close.
+	leavers []chan struct{}
 
 	// The rest belongs to the server's goroutine, but that the pool may read the top under its lock.
 	top        file
@@ -267,7 +269,7 @@ func (s *server) converse(ctx context.Context) error {
 	arrivals := listen(ctx, s.link)
 	s.offered = s.config.Now()
 	err := s.send(ctx, foldermsg.Serve{
-		Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Supervised, Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
+		Folder: s.folder, Privileged: self().privileged, Bound: s.isBound(), Lingers: s.config.Supervised, Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
 	})
 	if err == nil && !s.isResting() {
 		s.noteMounts()
@@ -418,6 +420,9 @@ func (s *server) handle(ctx context.Context, message any) error {
 		s.outlived = m.InUse
 		s.dropLocks(isInherited)
 		return s.becomeIdle()
+	case foldermsg.Wanted:
+		s.dismiss()
+		return nil
 	case foldermsg.Sync:
 		s.syncWanted = m.Through
 		s.startSync()
@@ -430,6 +435,9 @@ func (s *server) handle(ctx context.Context, message any) error {
 func (s *server) serve(ctx context.Context, request any) error {
 	if !s.serving {
 		return fmt.Errorf("the kernel sent %T to a server that is standing by", request)
+	}
+	if m, is := request.(foldermsg.Hold); is && len(m.Open)+len(m.Watched)+len(m.Retain.Files) == 0 && s.isResting() { // it has closed all
+		return s.hold(ctx, m)
 	}
 	if err := s.endRest(); err != nil {
 		return err
@@ -508,9 +516,9 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	}
 	s.serving, s.servingSince, s.sentBefore, s.ledger.term = true, m.Date, m.Sent, m.Term
 	s.applied, s.syncStarted, s.synced, s.syncHeard = m.Synced, m.Synced, m.Synced, m.Synced
-	s.clock.shift = m.Shift
+	s.clock.timeline = timeline(m.Times)
 	s.inheritViews()
-	if err := s.setClock(ctx, m.Date, s.offered, m.KeepShift); err != nil {
+	if err := s.setClock(ctx, foldermsg.Date{Now: m.Date, KeepShift: m.KeepShift, Latest: m.Latest}, s.offered); err != nil {
 		return err
 	}
 	return s.offerLocks(ctx, m.Journal)
@@ -572,9 +580,12 @@ func (s *server) takeShares(ctx context.Context) error {
 		}
 	}
 	if fresh == nil {
-		s.rest()
+		if s.rest(); s.hasLeavers() {
+			return s.send(ctx, foldermsg.AskIfWanted{})
+		}
 		return nil
 	}
+	s.dismiss()
 	if s.folder.Sparse && s.serving && s.config.Now().Round(0).Sub(s.datedAt).Abs() < dateLife {
 		for _, share := range fresh {
 			share.settle(nil)
@@ -603,7 +614,7 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 	if q.shares == nil {
 		return nil
 	}
-	if err := s.setClock(ctx, m.Now, q.asked, m.KeepShift); err != nil {
+	if err := s.setClock(ctx, m, q.asked); err != nil {
 		return err
 	}
 	s.datedAt = q.asked
@@ -613,21 +624,6 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 		share.settle(nil)
 	}
 	return nil
-}
-
-func (s *server) setClock(ctx context.Context, date int64, asked time.Time, keepShift bool) error {
-	now := s.config.Now()
-	s.clock.skew = time.Until(now).Round(100 * time.Millisecond)
-	if !s.config.DatesChip {
-		s.clock.measure(date, asked, now)
-	}
-	shift := foldermsg.Shift(s.clock.offset)
-	if !s.serving || shift == s.clock.shift || shift > s.clock.shift && keepShift {
-		return nil
-	}
-	s.clock.shift = shift
-	s.doubtAll() // every time that the chip has been told is wrong now
-	return s.send(ctx, foldermsg.Shifted{By: shift})
 }
 
 func (s *server) doubtAll() {
