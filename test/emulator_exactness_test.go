@@ -83,7 +83,7 @@ func TestTheEmulatorInAChroot(t *testing.T) {
 		echo 'int execv(); int main(int n, char **v) { return execv(v[1], v + 1); }' | `+crossCompiler+` -w -static -x c - -o root/start
 		ldd $P/rookery 2>/dev/null | grep -o '/[^ ]*' | xargs -r cp --parents -t root
 		unshare -Urm bash -c 'mount -t binfmt_misc none rules; rookery binfmt >rules/register
-			try() { env -i $(type -P chroot) root /start /bin/cat argv0 write made x exit 7; echo $?; }
+			try() { env -i $(PATH=$PATH:/usr/sbin type -P chroot) root /start /bin/cat argv0 write made x exit 7; echo $?; }
 			try; mount --rbind /proc root/proc; mount --rbind /dev root/dev; try'; cat root/made`)
 	expect(t, "what it printed", got, "rookery: there is no /proc/self/exe: mount /proc and /dev in the chroot\n125\n/bin/cat\n7\nx\n")
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/wait"
 )
 
@@ -29,6 +30,9 @@ func TestADialFromADeadPortIsMadeFromAnother(t *testing.T) {
 			_ = raw.Control(func(fd uintptr) {
 				err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 			})
+		}
+		if errors.Is(err, unix.EPERM) { // newer versions of Linux let no other user filter TCP
+			need.Root(t, "to filter a socket")
 		}
 		if err != nil {
 			t.Fatal(err)
