@@ -56,3 +56,4 @@ The intent has the old modes, for the next server. Where a namespace serves, no 
 A set-gid directory of a group that the user is not in is still refused with `EACCES`, and the command says why: Linux would drop that bit for good at the `chmod`.
 
 The independent tester found that the second descriptor halved the files that a job could have open. It now gives way to an open: `TestAServerThatIsBoundByModesHoldsAsManyFiles`.
+With every server forced to be Bound, `test/folder_*_test.go` passed, but for two tests of disk use that were not run.
