@@ -92,3 +92,4 @@ Since even that bound is over the cliff on the machines that the rule was meant 
 ## A second question for real machines
 Those figures are worse than 6d5399bb's, which were from other machines. With hosts as processes the trip is under the cliff for both, and no host is slower than another, so they cannot say which is to blame.
 **In turn on the same 16 machines, does today's code make less of the day than 6d5399bb, and what reasons do the take-overs give?** Then: what does a host that is cut off cost, and does one tree scale from 4 hosts to 16?
+Only 32 machines can say the same of 1,000 kernels, whose batches have yet to be checked.
