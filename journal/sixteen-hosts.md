@@ -70,8 +70,8 @@ Single runs on the 16 calm hosts, which by then lost 1.0 to 1.4 cores each. Ever
 | 8 hosts rolled and rolled back under three batches | 16 changes in 64 s. Batches took 70 s for 45, and none of 738 small jobs failed or took over 1.7 s | none fails |
 | 1,000 kernels on all 32, with 2.1 cores of each stolen; the day for 40 s beside 8 batches: made; worst p99 | 66.9%; 31 s, with 114 take-overs and no fault | all; 1 s |
 
-At its full rate the day has no catching up to measure, since it never keeps up. The lost host's removal, 24 s after the kill, put the p99 at 1.1 to 1.8 s until the run ended 8 s later. Two of those 8 batches had not ended when the chip was stopped, and nor had seven on 1,000 kernels, where the first took 110 s. Those take-overs were not looked into.
-`bench`'s own p99 is too high after a host's loss: that host's stamps are missing, so their replays count, and gave 4 s where no kernel had stood for 0.2. `test/hosts/series` reads those of all.
+At its full rate the day has no catching up to measure, since it never keeps up. The lost host's removal, 24 s after the kill, put the p99 at 1.1 to 1.8 s until the run ended 8 s later. Two of those 8 batches had not ended when the chip was stopped, and nor had seven on 1,000 kernels, where the first took 110 s. [Those take-overs](#the-take-overs) were looked into later.
+`bench`'s own p99 was too high after a host's loss: that host's stamps were missing, so their replays counted, and gave 4 s where no kernel had stood for 0.2. `test/hosts/series` reads those of all.
 
 | cores of a host's 8 | tunnel | exchange | keeper | kernels and compilers | stolen | idle | MB a second: sent; to disk |
 |---|--:|--:|--:|--:|--:|--:|---|
@@ -93,3 +93,93 @@ Since even that bound is over the cliff on the machines that the rule was meant 
 Those figures are worse than 6d5399bb's, which were from other machines. With hosts as processes the trip is under the cliff for both, and no host is slower than another, so they cannot say which is to blame.
 **In turn on the same 16 machines, does today's code make less of the day than 6d5399bb, and what reasons do the take-overs give?** Then: what does a host that is cut off cost, and does one tree scale from 4 hosts to 16?
 Only 32 machines can say the same of 1,000 kernels, whose batches have yet to be checked.
+
+The machines were of the same kind, and took 140 core-hours. Other tenants' share of each changed within minutes, so every figure has what was stolen beside it. Each row is one run.
+
+### There is no regression
+Twelve batches of `build` start at once, and the day is offered for 40 s beside them. All batches of all runs were equal to qemu-user's. The day checks its own answers, and its flat-out phase was cut short.
+
+| in this order | cores stolen of 8: mean; most | made, % | worst p99, s | a batch, s | take-overs |
+|---|---|--:|--:|--:|--:|
+| 16 hosts: 6d5399bb | 1.7; 4.2 | 71.5 | 33 | 160 to 166 | 31 |
+| 091e1c92 | 0.8; 2.6 | 90.5 | 21 | 101 to 112 | 4 |
+| 6d5399bb | 0.9; 2.2 | 91.1 | 18 | 99 to 109 | 6 |
+| 091e1c92 | 0.7; 1.5 | 94.6 | 18 | 87 to 99 | 0 |
+| 6d5399bb | 0.9; 2.7 | 89.8 | 23 | 133 to 144 | 27 |
+| 091e1c92 | 1.7; 5.1 | 65.3 | 39 | 193 to 214 | 16 |
+| 1,000 kernels on 32 hosts, 8 batches: 41cfda60 | 0.9; 2.8 | 97.7 | 16 | 73 to 91 | 0 |
+| 6d5399bb | 1.4; 4.0 | 60.0 | 41 | 152 to 164 | 124 |
+
+**What is made follows what is stolen, and not the version.** Each makes 90 to 95% with under a core stolen, and 65 to 72% with 1.7. The runs could not show a difference of a few points. On 32 hosts the two had unlike theft, so that pair shows only that the release collapses too.
+Two suspects were none: the trunks' gap of 2 ms had never been merged, and `long-slack` does nothing on several hosts. So no switch was timed alone. The day's 40,000 processes were made in 8 to 13 s, where 6d5399bb took 20 to 34.
+
+### The take-overs
+`status` has each kernel's last reason. Over those runs and the tree's below:
+
+| kernels | why |
+|--:|---|
+| 164 | Its seat was moved, since the hosts were weighed anew |
+| 28 | Its host ailed. One that had lost half of its cores took 34 ms for a sync, where the median took 1.3 |
+| 7 | "The last leader did not answer" |
+
+So nearly all are moves that the chip meant, and the counter does not tell those from failures. The 114 above were not kept with their reasons, but that run's logs show three times that a host gave up its kernels, of which each had 31, and a move of seats.
+
+**The last row is a fault, and is mended.** A seat that stands late deposes the winner of an election, and cannot win itself, since the winner's first entry has put its log behind. The others then probed for 1.6 s a leader that they knew they had not got.
+A seat with no leader now stands at once when it is asked to elect one that is behind it. In the simulator 4 of 100 cuts of a host met that, and now none of 1,000. To compare only the logs' lengths left 1 of 600. On real hosts the mended code met no fault. The audit's `five-seats`, `fans` and `two-hosts` kept every promise with it, through 28 faults.
+That those seven had this cause is inferred from their reason, which names no leader.
+
+**A longer memory for the hosts' speeds was tried on paper, and lost.** We replayed 27 minutes of each machine's theft against the rule. The figure is how much too much the worst host has in the next three minutes.
+
+| the speed is the median of | changes | overload |
+|---|--:|--:|
+| nothing: all count alike | 0 | 2.9 |
+| **1 minute, as it is** | 22 | 2.3 |
+| 2; 5; 10 minutes | 16; 12; 5 | 2.4; 2.8; 2.8 |
+
+That leaves out how long weights stand, and what a change costs. A run that was to force one measured nothing, since a host ailed then.
+
+### A gap between a trunk's writes gains nothing
+[Gaps of 0, 2 and 4 ms](experiments/trunk-gaps.patch) took turns of two seconds, in two runs on 16 hosts. Late threads made 13,619, 13,784 and 13,867 timed calls in one, and 15,471, 16,159 and 15,168 in the other. That is 1 to 4% for 2 ms, within the noise, so the idea is dropped.
+
+### A host is cut off
+That was 15 s into a quarter of the day's rate, beside 8 batches, with 1.4 cores stolen, and before the election was mended. All batches were right, and 98.6% was made.
+
+| its 16 kernels | s after the cut |
+|---|---|
+| had a stand-in | 1.5 to 1.8 |
+| ran again: the first; half; the last | 1.8; 3.4; 4.9 |
+
+Three met the spoilt election, and two of those were the last. Without them the last was 4.4 s. One keeper won 13 of the 16, being the first to run out of probes, and so replayed them on one host. To spread them was not tried.
+The day had no catching up to measure: its p99 was 9 s before the cut, and rose at about the same rate after it. The calls of each second fell by a seventh for three seconds.
+
+`bench` now leaves out what only a replay has timed, if a host's stamps are missing. Here its worst wait was 30,656 ms, as was that of `test/hosts/series` with the lost host's.
+
+### One tree does not scale
+`ninja` builds the objects of `bench tree` in one folder, at `-j` of all cores. No run went to its end. Every object that two runs had made was the same in both, and 11 of them were compared with qemu-user's.
+
+| | stolen | the first object, s | the 100th | the 250th | objects a second, from the 50th |
+|---|--:|--:|--:|--:|--:|
+| 4 hosts, 64 kernels | 0.6 | 8 | 73 | 185 | 1.4 |
+| 16 hosts, 256 kernels | 1.5 | 90 | 155 | 279 | 1.3 |
+| again, with 6d5399bb | 1.5 | 15 | 137 | | 1.0 |
+| again, with today's code | 1.0 | 54 | 140 | | 1.3 |
+
+**The limit is `ninja` itself.** On 16 hosts it had used 0.5 s of CPU in 300, and 103 of its children were zombies, while half of the cores were idle. For each object it makes about 15 calls in a row on the folder, its output and a child's:
+it reads and removes the depfile, appends to two logs, and opens, truncates and stats its lock. It ran on another kernel than its job's anchor, so most of those should be trips. They were listed, and not timed. On 4 hosts the cores were the limit. `cmake` took 369 s on 16.
+Why today's first object came so late was not found. In a traced run on a chip that had used the folder, it came after 10 s.
+
+For 3.2 times, `ninja` would have 0.2 s for an object, and so 15 ms for a call. That is the day's cliff again. Neither of two designs was built: to keep a process that lives on its folder at the gateway, and to lend it the names that it makes and removes.
+
+## Where each aim stands
+Hosts have 8 cores. R is the network's round trip, and S a sync.
+
+| | measured | aim | designs tried | the limit, and what stands in the way |
+|---|---|---|---|---|
+| 16 hosts, the day beside builds: made; p99 | 65 to 95%; 18 to 39 s | all; 500 ms | syncs beside the loop, own copies, six settings of priority, trunks' gaps, and mail with no commit as a bound | A trip must take under 14 ms. 2R + 2S is 6, it takes 52, and with no commit 21: wake-ups wait for cores. **Missed** |
+| a quarter of `workday` on a rack of 8: p99 | 9.2 s, above. Not measured again | 250 ms | the same; `SCHED_IDLE` gave 2.8 s, for a sixth of the builds | The limit is 6.2 ms, and a trip takes 18. **Missed** |
+| builds on 16 hosts beside the day, against alone | about half, above. Not measured again | 70% | restraint; fewer turns | 88%, by the day's CPU. Builds wait in trips, which the day lengthens. **Missed** |
+| 1,000 kernels on 32 hosts: made; p99 | 97.7%; 16 s | all; 1 s | as in the first row | The same cliff, with 3.7 cores of 8 idle. **Missed** |
+| one LLVM tree, 16 hosts against 4 | 0.9 | 3.2 | opens that send nothing, and a gateway that keeps programs away. Both are for compilers | 4, by the cores. `ninja` waits 0.75 s for each object. **Missed** |
+| a host is killed: longest stall; caught up | 2.9 s; 15 s at a quarter of the rate, above | 3 s; 15 s | own copies; threaded stand-ins | Met only at that rate: at the full one the day is behind with no fault |
+| a host is cut off: the same | 4.9 s; it was behind before | 3 s; 15 s | the same; the second election | 1.5 s to notice, and up to 2.3 s of replay with a core. **Missed** |
+| jobs that fail in an upgrade under load | none of 738, above | none | draining; rolling | Met |
