@@ -105,13 +105,18 @@ var sweepLedgers sync.Once
 // abandoned is the age at which the files of a server that was killed are removed.
 const abandoned = 30 * 24 * time.Hour
 
-// removeAbandonedLedgers removes those of servers that were killed long ago.
+// removeAbandonedLedgers removes those of servers that were killed long ago, and their folderRecords.
 func removeAbandonedLedgers(dir string) {
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
 		stem, isLog := strings.CutSuffix(filepath.Join(dir, e.Name()), ".log")
 		info, err := e.Info()
-		if isLog && err == nil && time.Since(info.ModTime()) > abandoned {
+		if err != nil || time.Since(info.ModTime()) <= abandoned {
+			continue
+		}
+		if strings.HasPrefix(e.Name(), recordPrefix) {
+			os.Remove(filepath.Join(dir, e.Name()))
+		} else if isLog {
 			os.Remove(stem + ".witness") // a link that a server has left by dying in an unlink or a link
 			os.Remove(stem + ".term")
 			os.Remove(stem + ".log")
@@ -166,12 +171,17 @@ func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	if err != nil {
 		return err
 	}
-	if c.chip.hasLostOwnHost() {
-		outside := *c.chip
-		outside.Here, outside.Entry = hostnet.Outside, c.chip.Here
-		return outside.Files().Secure(ctx, trees...)
+	// A job that runs would take a failure for its file's own, so no cut is too long for it.
+	for {
+		chip := c.chip
+		if chip.hasLostOwnHost() {
+			chip = new(*c.chip)
+			chip.Here, chip.Entry = hostnet.Outside, c.chip.Here
+		}
+		if err := chip.Files().Secure(ctx, trees...); !isUnreachable(err) || ctx.Err() != nil {
+			return err
+		}
 	}
-	return c.chip.Files().Secure(ctx, trees...)
 }
 
 // spareTurn keeps this process's fetches from meeting at the spare's own lock, which is tried only every 33 ms.
