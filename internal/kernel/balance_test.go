@@ -72,6 +72,11 @@ func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) {
 	runOnThreeKernels(t, "testdata/newborns.c")
 }
 
+func TestABriefProgramStaysAmongSleepers(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/newborns_among_sleepers.c")
+}
+
 func TestAProgramThatMakesAFileStaysToFillIt(t *testing.T) {
 	t.Parallel()
 	runOnThreeKernels(t, "testdata/archivers.c")

@@ -44,6 +44,7 @@ const (
 	NameLoans                    // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                  // fs/prefix.go: all names with one prefix are lent
 	SettledScripts               // sched/depart.go, churn.go: a script leaves its many kin before it makes files, and then stays with those
+	BriefPrograms                // sched/depart.go: on a paced kernel, a static program whose last run was brief is not placed
 	Stages                       // sched/stages.go: a stage of a pipeline is moved by what it computes for each byte
 	Dispersal                    // sched/disperse.go: a kernel with far more processes than another sends it some
 
@@ -122,6 +123,7 @@ var names = [count]string{
 	OverlappingSyncs: "overlapping-syncs",
 	OwnCopies:        "own-copies",
 	SettledScripts:   "settled-scripts",
+	BriefPrograms:    "brief-programs",
 	Stages:           "stages",
 	Dispersal:        "dispersal",
 	Turns:            "turns",

@@ -119,6 +119,9 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) (held bool) {
 		// and with the warmest caches.
 		if t.Plans.Trial == proc.TrialDue {
 			t.Plans.Trial, t.Credit = proc.OnTrial, trialTicks*s.distance()
+			if s.staysAmongSleepers(t, others) {
+				t.Credit = proc.BriefTicks
+			}
 			return false
 		}
 		if t.Plans.Trial == proc.LongTrialDue && others <= longPipeline && p.SeemsBrief() {
@@ -147,6 +150,16 @@ func (s *Scheduler) rivals(t *proc.Thread, newborn bool) int {
 		return 1
 	}
 	return others
+}
+
+// staysAmongSleepers reports whether a static program gets the longer trial. On a paced kernel each hop of a search waits for
+// a slack, which is far longer than a brief program runs. The sleepers that have just woken are no rivals, even in its own job.
+func (s *Scheduler) staysAmongSleepers(t *proc.Thread, rivals int) bool {
+	if !s.isPaced() || !t.Process.SeemsBrief() {
+		return false
+	}
+	sleepers := s.passersBy(node.Name{}) - s.passersBy(t.Process.Job)
+	return rivals-sleepers <= longPipeline && s.node.Switches.Use(tuning.BriefPrograms)
 }
 
 // A thread fights if it waits for pages more than it computes, for long enough not to be just starting:
