@@ -149,6 +149,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [a-jobs-silence.md](a-jobs-silence.md): a write to an open file waits for earlier output, under a grant that a print recalls.
 - [opens-that-send-nothing.md](opens-that-send-nothing.md): retained descriptors, late closes and looking ahead in folders.
 - [finding-races.md](finding-races.md): short turns, the director that makes a seed one run, and the weak memory model.
+- [a-compiler-teams-trial.md](a-compiler-teams-trial.md): each goal for races and harnesses with its figure and its miss; twins, others' files, and threads that start together.
 
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.
@@ -163,7 +164,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [leases.md](leases.md): names that did not wait for the host, and why that was taken out.
 - [folder-server.md](folder-server.md): which process serves a folder, the ledger, conflicts, what inotify misses, and what it all costs.
 - [upgrades.md](upgrades.md): carrying a chip across releases by an archive.
-- [another-reader-of-stdin.md](another-reader-of-stdin.md): a read of stdin waits for the host while an allowance lasts.
+- [another-reader-of-stdin.md](another-reader-of-stdin.md): a read of stdin waits for the host, unless the job seems to be alone.
 - [standard-streams.md](standard-streams.md): a piped stdin is sent ahead without being consumed, and a redirected output is a file to the job.
 - [strict-inputs.md](strict-inputs.md): how chip files, flags and images are read and bounded, and how names are printed.
 - [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.
@@ -200,7 +201,8 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [modelled-cores.md](modelled-cores.md): cycles come from samples that fit any core; the errors against two boards and gem5.
 - [modelled-fabric.md](modelled-fabric.md): each call's real messages are played on a network; barriers; the critical path.
 - [records.md](records.md): a record is what the client was told, and what playing one costs.
-- [blind-boards.md](blind-boards.md): a blind trial of those cores on two more boards, which met the error and missed the winners.
+- [blind-boards.md](blind-boards.md): two designs of those cores and two blind trials, on five boards. Both missed the winners.
+- [trusting-the-model.md](trusting-the-model.md): each goal of the modelled time, with its figure, how to repeat it, and the miss.
 - [custom-instructions.md](custom-instructions.md): an instruction of the designer's is a pure function on a core of its own.
 - [a-million-files.md](a-million-files.md): the export's proxy goes to the files.
 

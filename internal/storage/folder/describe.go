@@ -15,7 +15,7 @@ func (s *server) describe(dir int, name string, st status) (_ foldermsg.Stat, er
 	described := foldermsg.Stat{
 		ID: s.chipID(st), Version: s.versionOf(st), Mode: st.mode, Links: st.links, Size: st.size(),
 		Atime: s.clock.toChip(st.atime), Mtime: s.clock.toChip(st.version.Mtime), Ctime: s.clock.momentToChip(st.version.Ctime),
-		Shift: s.clock.shift, Far: st.far, Foreign: st.uid != self().uid && !self().privileged,
+		Shift: s.clock.shiftOf(st.version.Mtime), Far: st.far, Foreign: st.uid != self().uid && !self().privileged,
 	}
 	if st.isRegular() {
 		described.Holes = st.holes()
@@ -52,6 +52,9 @@ func denied(dir int, name string, st status) (refused uint8, readOnly bool, _ er
 	}
 	if !st.isDir() && st.mode&0o111 == 0 {
 		refused = unix.X_OK
+	}
+	if st.immutable { // package unix takes Linux's EPERM for a sandbox's, and then goes by the mode
+		refused |= unix.W_OK | foldermsg.Immutable
 	}
 	if ask((unix.R_OK|unix.W_OK|unix.X_OK)&^refused) == nil {
 		return refused, readOnly, nil

@@ -8,7 +8,8 @@ import (
 
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Shifted{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
-		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{})
+		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{},
+		AskIfWanted{}, Wanted{})
 }
 
 // An Account names one user, with one set of groups, on one machine. It is a hash of those.
@@ -45,9 +46,9 @@ type Stat struct {
 	Mode, Links               uint32
 	Size, Atime, Mtime, Ctime int64
 	Far                       abi.FarTimes
-	// Shift has been taken off the host's Atime and Mtime.
+	// Shift has been taken off the host's Mtime.
 	Shift Shift
-	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account.
+	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account, and may have Immutable.
 	Denied uint8
 	// ReadOnly says that W_OK is denied because the file system is read-only.
 	ReadOnly bool
@@ -65,6 +66,9 @@ type Stat struct {
 	Gaps  Gaps
 }
 
+// Immutable says that W_OK is denied by chattr +i, which forbids every other change too.
+const Immutable = 1 << 3
+
 // A Pack goes with a Content. Unless it is zero, the store does not have those bytes by their own name, but within another file.
 type Pack struct {
 	Name       image.Hash
@@ -79,6 +83,8 @@ type Serve struct {
 	Folder Folder
 	// Privileged says that modes do not bind the account.
 	Privileged bool
+	// Bound says that only a chmod gets it past the mode of the account's own files. It is then told of every file's Writing, as of a program's.
+	Bound bool
 	// Lingers says that it stays when its clients have gone, and that another takes its place if it dies.
 	Lingers bool
 	// Ledgers is the directory in which it records the changes that it makes, or zero.
@@ -104,16 +110,34 @@ type Serving struct {
 	Synced, Sent uint64
 	// Date is by the guests' clock.
 	Date int64
-	// Shift is the last that a server has sent. KeepShift is as in a Date, and says that that server had the same clock.
-	Shift     Shift
+	// Times is the last that a server has sent. Latest and KeepShift are as in a Date, and the latter says that that server had the same clock.
+	Times     Timeline
+	Latest    []Timeline
 	KeepShift bool
 }
 
 // A Shift is how much later a file's times are on the host than on the chip, in nanoseconds.
 type Shift int64
 
-// Shifted says that a server has gone over to another Shift than the one in Serving, or in its last Shifted.
-type Shifted struct{ By Shift }
+// A Timeline has the Shift of each time, so that a new one leaves the older times alone.
+type Timeline struct {
+	// Shift is that of the times after the last of the Seams, which are in order.
+	Shift Shift
+	Seams []Seam
+	// Since is the chip's date when the clocks were first compared, or 0 if they have yet to be.
+	Since int64
+	// Clock, unless it is 0, says that it is for all the folders that the Account has under that clock. Hosts that share a machine each have one.
+	Clock uint32
+}
+
+// A Seam is a stretch of the chip's time in which the Shift rises evenly, by so much in all.
+type Seam struct {
+	From, To int64
+	Rise     Shift
+}
+
+// Shifted says that a server has gone over to another Timeline than the one in Serving, or in its last Shifted.
+type Shifted struct{ To Timeline }
 
 // AskDate asks for Date. A server may send it at any time after Serve.
 type AskDate struct {
@@ -129,7 +153,15 @@ type Date struct {
 	// KeepShift says that a job has the folder. The Shift must not rise then, since
 	// a source would seem older than a target whose time the job has read already.
 	KeepShift bool
+	// Latest has the last for each Clock. A new Shift goes on from that, so that the times of two folders stay in order.
+	Latest []Timeline
 }
+
+// AskIfWanted follows the end of a job. It is answered with Wanted if another has the folder, and otherwise Idle comes or has come.
+type AskIfWanted struct{}
+
+// Wanted says that no Idle is about to come.
+type Wanted struct{}
 
 // Ping is sent back at once, whatever the server is busy with.
 type Ping struct{}
