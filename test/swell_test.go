@@ -125,7 +125,7 @@ func TestAGuestOutlivesADiskThatAnotherProgramFills(t *testing.T) {
 	for name, c := range map[string]struct{ before, after, filled string }{
 		"once":               {},
 		"again":              {before: "fallocate -l 330m disk/filler", after: "rm disk/filler"},
-		"after it has grown": {"mount -o remount,size=350m disk", "mount -o remount,size=400m disk", `"$0" fault --state disk/chip kill 0; "$0" up --state disk/chip`},
+		"after it has grown": {"mount -o remount,size=350m none disk", "mount -o remount,size=400m none disk", `"$0" fault --state disk/chip kill 0; "$0" up --state disk/chip`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
