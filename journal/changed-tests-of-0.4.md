@@ -100,3 +100,27 @@ A third model that wrote none of the changes read each hunk that takes a line fr
 |---|---|---|
 | [bd2](bugs/bd2-fault-moves-times-under-make.md) | for a product that a job with no folder on that machine made between two comparisons of the clocks | makes its product in a job that has the folder. So the step is known to be later, and both histories have the same answer |
 | [bk6](bugs/bk6-widening-undoes-the-hosts-chmod.md) | after the server is lost | loses no server. A descriptor from the file's opening would need no `chmod`. The check wrongly said that the server has one already: it has so only of a program |
+
+## After 091e1c92
+A fourth model that wrote none of the changes read each file that lost a line in spec/, test/, the simulators, `check` and the guests' tests. It judged by reading. No seed was changed, and no workload of a fault test made smaller.
+
+| file | verdict |
+|---|---|
+| spec/advances | Was weaker than at 146cbe8f. It is now byte for byte as then, since wide pipes are gone |
+| test/audit: freeing.py, faults.py, rig.py | Were weaker. They are now byte for byte as at 146cbe8f, since a host brings its folders back unaided |
+| test/hosts/rack | It judges nothing, so it is neither. Each host now has a session, so figures from before and after cannot be compared |
+| replication/sim/damage_test.go | As strict: the same 160 seeds, calls and checks, each in a subtest |
+| harness/check/ailing.go | As strict. `slow-everywhere` now slows all hosts in one change, as it claimed to. One that was slow alone for a second was right to give up its kernels |
+| kernel/pipelines_test.go, guest/tests/flow.c | A count of messages went with its short cut. The case that replaces its guest is stricter: the same stream, and SIGPIPE as on Linux |
+| storage/folder/override_test.go | It wants success where it wanted a refusal, and so no longer that the filled directory's ctime stands. That follows the product, which widens the directory again. The one that is not filled is checked as strictly |
+| test/folder_filling_test.go, folder_errors_test.go | Stricter: two more kinds of host, and `umount` with no retry |
+| test/random_calls_test.go, emulator_test.go; fs/fakehost_test.go; stamp_test.go; timing_test.go; pipeline_test.go | As strict: additions, names and signatures. The new random calls kill no server while a job has a removed file open, which is where [one error](trying-to-break-0.4.md#after-091e1c92) is |
+| insight/compare_test.go | The cases of 0.1.0's reports went with that code, and the changelog has the step |
+| test/open: bk6, bd2 | Narrower, and their old cases are tests that pass |
+
+| bug | its proof | the reproducer |
+|---|---|---|
+| [bk6](bugs/bk6-widening-undoes-the-hosts-chmod.md) | Sound once every process is lost. For a directory it shows only that one cannot have both `tar x` and the host's `chmod`, so that is a choice | Killed only the server, whose descriptors could have been kept as its locks are. It now stops the chip, and is covered |
+| [aq7](bugs/aq7-hosts-nonblocking-open-fails.md) | Sound for a file that is older than the server's watch, on a chip that bears a loss of power | Had neither. It now has both, and is covered |
+| [bd2](bugs/bd2-fault-moves-times-under-make.md) | Sound for a rise while the folder's host is down, and in part for a fall | Is covered. It acts the step out with `touch -d`, so no fix could pass it. A fall has none |
+| [K25](bugs/K25-another-reader-of-stdin.md) | None. An exact design exists, and is slow | Is not covered. The status is 125 |

@@ -51,7 +51,7 @@ Not made yet.
 | P33 | the translation cache | audit |  | none |
 | P34 | no shared memory | audit | One look at mappings and calls | none |
 | P35 | a very small day | audit, `check` | Answers only. The rates are `bench`'s, and 16 hosts miss them | none |
-| P36 | jobs and the host share a tree | audit, recorder |  | none |
+| P36 | jobs and the host share a tree | audit, recorder | Whatever this run says, it is broken: see below | none |
 | P37 | jobs see the host's changes | audit, `check`, recorder |  | none |
 | P38 | pipes and files as streams | audit, recorder |  | none |
 | P39 | upgrades lose nothing | audit | Both versions have one source; see below for older ones | none |
@@ -152,12 +152,18 @@ It was written for 0.2.0. Its judge was not loosened, but for these, which follo
 | `conflict` | that a detached job misses the host's edit, and both versions are kept | what Linux leaves, with status 0; or both versions and 125 if the edit raced |
 | `old_size` | the new size of stdin with no client | never the old size, and the new one after `attach` |
 | `logs` | one kind of note on stderr | also the note that a job waits for its folder |
-| `folder` | status 0 through every fault | the same, but 125 for a lost lock during a rolling upgrade, which is a new fault |
 
 New stories: a killed background server, seeds, the host's programs, shares of a core, PID namespaces and a job's last child. New faults: a drain, a rolling upgrade, and one that is killed.
 The first version to roll to was a copy of the binary with one comment changed. `upgrade` did nothing and said that the chip had that version, since it goes by Go's build id. The copy now has another.
 
-**A rolling upgrade drops a folder's locks.** In one roll of 14, a job held a lock throughout, the host's program took it three times meanwhile, and the job then wrote its old count over theirs. The command named the file and ended with 125, as the manual says.
+**P36 is broken, by a limit that the manual has.** A folder's locks end with its host's processes. In one roll of 14, a job held a lock throughout, the host's program took it three times meanwhile, and the job then wrote its old count over theirs.
+The same happened once through `down` and `up`. Both commands named the file and ended with 125. The judge still counts that as broken, so a run keeps P36 only if no lock is held at such a moment.
+
+| trial, on three busy cores | faults | result |
+|---|---|---|
+| 091e1c92, on one host and three: drains, rolls and kills | 14 rolls, and some others | Only P36 |
+| with the changes since then to folders, seeds and elections, on one host and three, seed 11 | 40 of all kinds, under 392 stories and 8,271 single calls | Only P36 |
+| with all changes, on 64 kernels, seed 10344 | 8, under 42 stories and 812 single calls | All that was asked was kept |
 
 ## Earlier releases
 [experiments/recorder/earlier](experiments/recorder/earlier) makes a chip, a store and an archive with an earlier binary, and opens them with a later one. It compares names, modes, owners, times, links, holes, attributes and bytes in `/root`, `/tmp` and a volume, and collects jobs that were carried.

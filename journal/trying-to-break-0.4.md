@@ -131,3 +131,32 @@ It found one old wrong answer, [an open file that lost its bytes](bugs/cb1-remov
 Two alarms were the tester's own: arguments that x86-64 and riscv64 evaluate in other orders, and a probe of an unmapped address that a longer mapping had since covered.
 
 Not tried: `image pull`, the live page, sbuild, FUSE, and any chip of over 24 kernels. So the new sharing of cores was hardly reached, since that needs a full host.
+
+## After 091e1c92
+A fourth tester, a model that wrote none of that work, tried each change as it was committed, on three cores of a host whose load was 30 to 120. Linux and a build of 091e1c92 were the judges.
+**It found no silent loss, wrong answer or hang.** [promises-of-0.4.md](promises-of-0.4.md) has its record of clients, and the earlier releases.
+
+| fault | in 091e1c92 | outcome |
+|---|---|---|
+| A job holds a folder's lock through `down` and `up`, or a rolling upgrade. The host's program takes it too, and an update is lost. The command names the file, and ends with 125 | also | A limit in the manual. It breaks P36 |
+| A job opens a file of the host's only for writing, with no `O_APPEND`, and removes it. The server is killed. The next write gives `ESTALE` | also | It stays. Nothing is lost, and the manual now has the case |
+| Without a user namespace, a job could have 478 files open for writing at a limit of 2,048 | 943 | Mended: `TestAServerThatIsBoundByModesHoldsAsManyFiles` |
+| `exec --connect` while all hosts start says only "it has not joined the chip yet", three times | not tried | Mended: it names the hosts |
+| `riscv64` cannot tell a signal to its pid from one to its group. So a child gets SIGHUP, SIGINT and SIGQUIT from both, and SIGTERM and an ignored SIGTSTP from neither | much the same | It stays. 10 of 116 cases differ from Linux, and 34 did |
+
+| subject | what held |
+|---|---|
+| views in the ledger | 119 stories of single bytes by a job and the host, with stores, races, old values put back, and servers stopped or killed. None was overwritten unseen, and none gave a needless 125. The build before gave three in 34 |
+| random calls in a folder, beside Linux | About 125 stories of 80 steps, by jobs on five kernels, a third through killed servers. 33 were of an ordinary user in a folder of another group. Besides that `ESTALE`, two ended with 125 as documented |
+| with no namespace | Eight read-only trees through 21 kills of the server. The host ran 72 programs just after a job had written them |
+| `chattr +i` | Set and cleared under a running job, and between jobs, for files and a directory |
+| the end of a command | No wait beside other jobs, uncollected ones or daemons: 89 to 134 ms, and 84 to 118 before |
+| times under a seed | 39 ways to change a file or not, in a folder and in `/tmp`. Each moved the times that it does on Linux, and three runs were equal to the nanosecond |
+| threads and twins under a seed | 80 runs of a right program with spinning parents, 40 threads and spawns. Four like commands at once got names of their own, and said so. `make` with an edit was the same through a kill |
+| emptied hosts | Detached jobs on three hosts that were emptied, killed and stopped needed no `attach` |
+| clocks | The audit's `hosts-clocks`, seed 191584201: 10 faults, 7,053 calls |
+| elections | `rookery check --hosts 5` with cuts, storms and late hosts, seed 2418200910: 69,702 calls, 30 faults. Every promise was kept |
+
+One alarm was the tester's own. A job's write replaced the host's byte with status 0, but it had waited for the next server, and so came after.
+
+Not tried: the models of cores, the live page, a real step of a clock, FUSE, and any chip of over 64 kernels under faults.

@@ -157,7 +157,7 @@ def shared_input(r):
 @rule
 def folder(r):
     if any(c["status"] for c in r["jobs"]):
-        yield from (gave("P36 P24 P17", c) for c in r["jobs"] if not unsent(c) and not (r.get("rolled") and c["status"] == 125 and "had a lock" in c["err"]))  # a roll drops locks, and must say so
+        yield from (gave("P36" if "had a lock on it" in c["err"] else "P36 P24 P17", c) for c in r["jobs"] if not unsent(c))  # a lost lock that is told of breaks only that
         return
     yield same("P70 P37", "the host's tree", r["seen"], "=" + r["given"])
     yield same("P70", "changes under :ro", r["ro"], ["E30"] * 3)
@@ -214,7 +214,7 @@ def absent_folder(r):
 @rule
 def seeded(r):
     yield "P120", r["kinds"] == 6 and r["calm"]["out"].startswith("=80000 ") and "\n=120000 " in r["calm"]["out"], f"seeds do not differ, or an atomic sum is wrong: {show(r['calm'])}"
-    if "may not repeat" not in r["job"]["err"]: yield gave("P120", r["job"], 0, r["calm"]["out"])
+    yield gave("P120", r["job"], 0, None if "may not repeat" in r["job"]["err"] else r["calm"]["out"])
 
 @rule
 def host_programs(r):
@@ -324,7 +324,6 @@ def calls(events):
 
 def verdicts(events):
     for e in events:
-        if e["kind"] == "folder": e["rolled"] = any(f["kind"] == "fault" and f["name"].startswith("roll") and f["sent"] < e["got"] and e["sent"] < f["got"] for f in events)
         if e["kind"] in RULES and "exception" not in e:
             for verdict in RULES[e["kind"]](e): yield e, verdict
     yield from calls(events)

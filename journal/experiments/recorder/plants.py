@@ -14,7 +14,7 @@ PLANTS = [  # story, promise, the place in its record, what is put there
     ("folder", "P36", ["counts", 0], "=99"), ("folder", "P37", ["fresh", 1], "=0"), ("folder", "P20", ["apps", 0, 2], False), ("folder", "P70", ["ro", 0], "="),
     ("conflict", "P115", ["files", "f"], "first,"), ("rights", "P7", ["calls", 0, 1], "=1 1 1 0 1 13 1"), ("rights", "P8", ["calls", 5, 1], "=0 0"),
     ("backups", "P57", ["restored", "files", "out"], ""), ("backups", "P40", ["copy", "attach", "status"], 0), ("give_up", "P50", ["result"], None),
-    ("absent_folder", "P117", ["meanwhile", "out"], "=old,\nE2\n=old,\n"), ("old_size", "P123", ["meanwhile", "out"], "=5\n=5\n"), ("seeded", "P120", ["job", "out"], "=80000 \n"),
+    ("absent_folder", "P117", ["meanwhile", "out"], "=old,\nE2\n=old,\n"), ("old_size", "P123", ["meanwhile", "out"], "=5\n=5\n"), ("seeded", "P120", ["job"], dict(cmd=[], at="", status=0, out="=80000 \n", err="")),
     ("host_programs", "P121", ["log"], "g0,h0,h0,"), ("shares", "P122", ["jobs", 0, "out"], "=770\n"), ("drain", "P118", ["early", 0], "=began\n"), ("roll", "P119", ["others"], [3]),
     ("nested", "P124", ["job", "out"], "=91 0\n"), ("lingering", "P63", ["late"], None), ("down", "P56", ["listening"], ["0100007F:55F0"]), ("fault", "P14", ["whole"], False), ("crashes", "P14", ["found"], [["log", "panic:"]]),
 ]

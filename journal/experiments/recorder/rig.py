@@ -243,4 +243,4 @@ class Rig:
 
 def absent(r):
     """Whether a command found no chip at its start, and so did nothing."""
-    return r["status"] == 125 and any(words in r["err"] for words in ("there is no chip in", " is down: ", "cannot connect to the chip"))
+    return r["status"] == 125 and any(words in r["err"] for words in ("there is no chip in", " is down: ", "cannot connect to the chip", "has not joined the chip yet"))
