@@ -73,7 +73,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [waves.md](waves.md): why builds on 16 hosts went in waves.
 - [draining.md](draining.md): where new jobs wait during an upgrade.
 - [rolling-upgrades.md](rolling-upgrades.md): which builds share a chip, and how a host changes its program while jobs run.
-- [sixteen-hosts.md](sixteen-hosts.md): the stages of a trip on a rack and on 16 real hosts, what shortens them, and what does not.
+- [sixteen-hosts.md](sixteen-hosts.md): the stages of a trip on a rack and on 16 real hosts, what shortens them, and where each aim for many hosts stands.
 - [trips-on-real-machines.md](trips-on-real-machines.md): how much of a trip is the network, on five machines.
 - [syncs-beside-the-loop.md](syncs-beside-the-loop.md): keepers' overlapping syncs, and fans after the loss of a host.
 - [provisional-entries.md](provisional-entries.md): a commit rule that would halve the trip: modelled, and not built.
@@ -149,6 +149,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [a-jobs-silence.md](a-jobs-silence.md): a write to an open file waits for earlier output, under a grant that a print recalls.
 - [opens-that-send-nothing.md](opens-that-send-nothing.md): retained descriptors, late closes and looking ahead in folders.
 - [finding-races.md](finding-races.md): short turns, the director that makes a seed one run, and the weak memory model.
+- [a-compiler-teams-trial.md](a-compiler-teams-trial.md): each goal for races and harnesses with its figure and its miss; twins, others' files, and threads that start together.
 
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.
