@@ -3,7 +3,7 @@
 
 usage: rows.py ROOKERY SCRATCH HOSTS ROUNDS ROW...
 
-The rows are c++, grep, git, tar and cat. With HOSTS over 1, run it in a network namespace whose loopback has the delay.
+The rows are c++, grep, git, tar, closes and cat. With HOSTS over 1, run it in a network namespace whose loopback has the delay.
 $CXX_IMAGE has g++, and $GIT_IMAGE git. The tree is a part of Go's library.
 """
 import os, shutil, statistics, subprocess, sys, tempfile, time
@@ -42,7 +42,7 @@ def compare(*scripts, image="GIT_IMAGE"):
 servers = []
 try:
     if hosts == 1:
-        host(f"{rookery} up --state h0 --kernels 16")
+        host(f"{rookery} up --state h0 --kernels 16 $UP_FLAGS")
     else:
         names = ", ".join(f'{{name = "h{i}", address = "127.0.0.1:{24000 + 100 * i}"}}' for i in range(hosts))
         open("chip.toml", "w").write(f'hosts = [{names}]\n[[cores]]\ntype = "big"\ncount = 12\n')
@@ -62,6 +62,8 @@ try:
         compare(("git status", "cd tree; git status --short"))
     if "tar" in rows:
         compare(("tar x", "mkdir new; tar xf tree.tar -C new"), ("rm -r", "rm -r new"))
+    if "closes" in rows:  # at least one of the two is not the gateway
+        compare(("2 x 300 closes", "for cpu in 1 2; do taskset -c $cpu sh -c ': >log$0; for i in $(seq 300); do echo $i >>log$0; done' $cpu; done; cat log?; rm log?"))
     if "c++" in rows:
         for place in places:
             job(place, """cp -r /usr/include/c++/* include; cp -r /usr/include/riscv64-linux-gnu/c++/*/* include; i=0
