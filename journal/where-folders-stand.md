@@ -19,9 +19,9 @@ Cells are medians of five, or of three on three hosts, after a first round. The 
 
 ## Designs, floors and what stands in the way
 **Open bugs.** [Waiting for the server](waiting-for-a-folders-server.md), [no search](no-search-in-folders.md) and [the background server](background-folder-server.md) ended most. Those that are left need a lost record, a set clock, or a Linux that refuses or hides something.
-Not all are proved impossible: [cf2's rest](bugs/cf2-a-new-server-has-no-view.md) is partly a bound on the ledger. Events that only invalidate were not built, since independent testing found no more stale views.
+Not all are proved impossible: [cf2's rest](bugs/cf2-a-new-server-has-no-view.md) is partly a bound on the ledger. Events that only invalidate were not built.
 
-**Compiles.** Retained files, and then companions, left a cached header no round trip. The floor is the volume's time, and it is reached.
+**Compiles.** [Retained files](opens-that-send-nothing.md), and then companions, left a cached header no round trip. The floor is the volume's time, and it is reached.
 
 **`build`.** Both builds ran the same 79.5 billion instructions. Today's made 9,200 to 9,600 commits in the two runs that were read, for 8,100 to 8,700.
 Its CPU went with its wall time, as on a crowded host, so the cause is not shown. [Kept files](reopening-a-log.md) and [a spared gateway](cheaper-builds.md) are the two designs for it, and the second helps only a full host.
@@ -55,7 +55,7 @@ The one short cut with no gain shown at full size, companions, has 33 lines. Rea
 | stories of new seeds | result |
 |---|---|
 | 40 of random calls, on five file systems and for two users; 8 of builds, with faults | as on Linux |
-| 54 of random calls that move among kernels, with killed and paused servers | as on Linux |
+| 78 of random calls that move among kernels, with killed and paused servers | as on Linux |
 | 28 with the kill amid a job's calls | One ended with 125 and named an open file that had lost its name and its server |
 | 14 with kills also while a job had a removed file open | Four ended so, as the contract says. No call gave another answer than Linux's before that |
 
