@@ -1,0 +1,28 @@
+#!/bin/bash
+# bench.sh prepare | projects | corvid | pipelines | probe: the steps of a measurement at full size. Run it in a checkout; it works beside that.
+here=$(dirname "$(realpath "$0")") R=$PWD/rookery w=$PWD/../projects
+export ROOKERY_HOME=$PWD/../home ROOKERY_STATE=$PWD/../chip
+up() { $R up --image debian "$@" >/dev/null; trap '$R down; rm -rf $ROOKERY_STATE' EXIT; }
+case $1 in
+prepare)
+  go build -o rookery ./cmd/rookery; [ -e $w ] && exit
+  apt-get update -qq; apt-get install -y -qq mmdebstrap qemu-user-static debian-archive-keyring gcc-riscv64-linux-gnu libc6-dev-riscv64-cross >/dev/null
+  mkdir $w; cp -r . ../probe; (cd ../probe; python3 $here/../a-builds-path/probe.py; go build -o rookery ./cmd/rookery) &
+  (cd $w; $here/projects.py fetch) &
+  $R image debian debian --with cmake,ninja-build,libgtest-dev; wait
+  $R bench build --quick --scale 0.1 # for its unpacked image, and Lua's source
+  cd $w; cp -a $ROOKERY_HOME/rig/source-lua5.4 lua
+  $here/projects.py qemu $ROOKERY_HOME/rig/root-*[0-9a-f] ;;
+projects) shift; up; cd $w; $here/projects.py chip $R "$@" ;;
+corvid)
+  cd $w
+  for j in 8 64 256; do
+    rm -rf work; cp -a lua work; $R run --image debian --chip corvid --dir work --report r.json -- make -C src -j$j lua SYSCFLAGS=-DLUA_USE_LINUX >/dev/null 2>&1
+    python3 -c "import json; r=json.load(open('r.json')); print('-j$j: modelled %(modelled_seconds).2f, as placed %(as_run_seconds).2f' % r)"
+    sha1sum work/src/lua
+  done ;;
+pipelines) up; timeout 30 $here/../pipelines/run $R "32 4096 20 8" "32 4096 200 8" "12 4096 20 32" "12 4096 200 16" "4 4096 100 32" ;;
+probe)
+  R=$PWD/../probe/rookery; export DBGMSG=1 DBGLOG=$w/log; up; cd $w; rm -rf work; cp -a $2 work; shift 2
+  for step; do : >log; $R exec --dir work -- sh -c "$step" >/dev/null 2>&1; python3 $here/waits.py log; done ;;
+esac
