@@ -1,5 +1,5 @@
 #!/bin/bash
-# bench.sh prepare | projects | corvid | pipelines | probe: the steps of a measurement at full size. Run it in a checkout; it works beside that.
+# bench.sh prepare | projects | corvid | pipelines | batch | probe: the steps of a measurement at full size. Run it in a checkout; it works beside that.
 here=$(dirname "$(realpath "$0")") R=$PWD/rookery w=$PWD/../projects
 export ROOKERY_HOME=$PWD/../home ROOKERY_STATE=$PWD/../chip
 up() { $R up --image debian "$@" >/dev/null; trap '$R down; rm -rf $ROOKERY_STATE' EXIT; }
@@ -11,8 +11,8 @@ prepare)
   (cd $w; $here/projects.py fetch) &
   $R image debian debian --with cmake,ninja-build,libgtest-dev; wait
   $R bench build --quick --scale 0.1 # for its unpacked image, and Lua's source
-  cd $w; cp -a $ROOKERY_HOME/rig/source-lua5.4 lua
-  $here/projects.py qemu $ROOKERY_HOME/rig/root-*[0-9a-f] ;;
+  cd $w; cp -a $ROOKERY_HOME/rig/source-lua5.4 lua; cp -a $ROOKERY_HOME/rig/source-zlib zlib
+  $here/projects.py qemu $ROOKERY_HOME/rig/root-*/ ;;
 projects) shift; up; cd $w; $here/projects.py chip $R "$@" ;;
 corvid)
   cd $w
@@ -22,6 +22,16 @@ corvid)
     sha1sum work/src/lua
   done ;;
 pipelines) up; timeout 30 $here/../pipelines/run $R "32 4096 20 8" "32 4096 200 8" "12 4096 20 32" "12 4096 200 16" "4 4096 100 32" ;;
+batch) # what `bench build` runs, with the probe
+  R=$PWD/../probe/rookery; export DBGLOG=$w/log; up; cd $w
+  python3 -c "
+import time
+while 1: f = open('/proc/stat').readline().split(); print(time.time(), int(f[4]) + int(f[5]), flush=True); time.sleep(.5)" >idle.log &
+  for turn in 1 2 3; do
+    rm -rf work; mkdir work; for i in 1 2 3 4 5 6; do cp -a lua work/l$i; done; for i in 1 2 3 4; do cp -a zlib work/zlib$i; done; : >log
+    TIMEFORMAT=%R; time $R exec --dir work -- sh -c 'for d in l?; do make -C $d/src -j8 lua SYSCFLAGS=-DLUA_USE_LINUX SYSLIBS=-Wl,-E >$d.log 2>&1 & done
+      for d in z*[0-9]; do (cd $d; CFLAGS=-O2 ./configure && make -j8 && make test) >$d.log 2>&1 & done; wait'
+  done; kill $!; python3 ../probe/an.py log 4 twe ;;
 probe)
   R=$PWD/../probe/rookery; export DBGMSG=1 DBGLOG=$w/log; up; cd $w; rm -rf work; cp -a $2 work; shift 2
   for step; do : >log; $R exec --dir work -- sh -c "$step" >/dev/null 2>&1; python3 $here/waits.py log; done ;;
