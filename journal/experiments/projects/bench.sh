@@ -7,7 +7,7 @@ case $1 in
 prepare)
   go build -o rookery ./cmd/rookery; [ -e $w ] && exit
   apt-get update -qq; apt-get install -y -qq mmdebstrap qemu-user-static debian-archive-keyring gcc-riscv64-linux-gnu libc6-dev-riscv64-cross >/dev/null
-  mkdir $w; cp -r . ../probe; (cd ../probe; python3 $here/../a-builds-path/probe.py; go build -o rookery ./cmd/rookery) &
+  mkdir $w; cp -r . ../probe; (cd ../probe; python3 $here/../a-builds-path/probe.py; python3 $here/knobs.py; go build -o rookery ./cmd/rookery) &
   (cd $w; $here/projects.py fetch) &
   $R image debian debian --with cmake,ninja-build,libgtest-dev; wait
   $R bench build --quick --scale 0.1 # for its unpacked image, and Lua's source
@@ -27,11 +27,11 @@ batch) # what `bench build` runs, with the probe
   python3 -c "
 import time
 while 1: f = open('/proc/stat').readline().split(); print(time.time(), int(f[4]) + int(f[5]), flush=True); time.sleep(.5)" >idle.log &
-  for turn in 1 2 3; do
+  for turn in $(seq ${2:-3}); do
     rm -rf work; mkdir work; for i in 1 2 3 4 5 6; do cp -a lua work/l$i; done; for i in 1 2 3 4; do cp -a zlib work/zlib$i; done; : >log
     TIMEFORMAT=%R; time $R exec --dir work -- sh -c 'for d in l?; do make -C $d/src -j8 lua SYSCFLAGS=-DLUA_USE_LINUX SYSLIBS=-Wl,-E >$d.log 2>&1 & done
       for d in z*[0-9]; do (cd $d; CFLAGS=-O2 ./configure && make -j8 && make test) >$d.log 2>&1 & done; wait'
-  done; kill $!; python3 ../probe/an.py log 4 twe ;;
+  done; kill $!; python3 ../probe/an.py log 4 ${3:-twe} ;;
 probe)
   R=$PWD/../probe/rookery; export DBGMSG=1 DBGLOG=$w/log; up; cd $w; rm -rf work; cp -a $2 work; shift 2
   for step; do : >log; $R exec --dir work -- sh -c "$step" >/dev/null 2>&1; python3 $here/waits.py log; done ;;

@@ -1,0 +1,14 @@
+"""After ../a-builds-path/probe.py: lets the environment say how many turns there are, and which computations are humble."""
+def sub(f, a, b):
+    s = open(f).read(); assert a in s, (f, a); open(f, 'w').write(s.replace(a, b, 1))
+def knob(package, name):
+    open(f'internal/replication/{package}/knob{name}.go', 'w').write(f'package {package}\nimport ("os";"strconv")\nvar knob{name}, _ = strconv.Atoi(os.Getenv("{name}"))\n')
+knob('replica', 'HUMBLE'); knob('cores', 'SPARE')
+sub('internal/replication/replica/engine.go', 'return p.hints.Paced && !p.hints.Urgent', 'return (p.hints.Paced || knobHUMBLE > 0 && !p.hints.Fresh) && !p.hints.Urgent')
+sub('internal/replication/cores/turns.go', '	if turns < a.cores {\n', '''	fresh := 0
+	for _, r := range a.running {
+		if r.wants.Fresh { fresh++ }
+	}
+	if knobSPARE > 0 { turns = min(turns, a.cores-knobSPARE+fresh) }
+	if turns < a.cores {
+''')
