@@ -12,7 +12,8 @@ prepare)
   $R image debian debian --with cmake,ninja-build,libgtest-dev; wait
   $R bench build --quick --scale 0.1 # for its unpacked image, and Lua's source
   cd $w; cp -a $ROOKERY_HOME/rig/source-lua5.4 lua; cp -a $ROOKERY_HOME/rig/source-zlib zlib
-  $here/projects.py qemu $ROOKERY_HOME/rig/root-*/ ;;
+  q() { $here/projects.py qemu $ROOKERY_HOME/rig/root-*/ $1; }
+  q ninja-build; q libogg & q libmd; wait ;; # which are nearly serial
 projects) shift; up; cd $w; $here/projects.py chip $R "$@" ;;
 corvid)
   cd $w

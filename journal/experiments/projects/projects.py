@@ -19,7 +19,7 @@ def sums(d):
 
 def run(name, command):
     """Each step is a job, in a folder that has the same path on both sides."""
-    d = os.path.abspath('work'); shutil.rmtree(d, ignore_errors=True); sp.run(['cp', '-a', name, d], check=True); times = {}
+    d = os.path.abspath(name + '.work'); shutil.rmtree(d, ignore_errors=True); sp.run(['cp', '-a', name, d], check=True); times = {}
     for step, script in PROJECTS[name].items():
         t = time.time(); r = sp.run(command(d) + ['sh', '-ec', script], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True); times[step] = time.time() - t
         if r.returncode: print(name, step, 'FAILED', r.stdout[-600:])
