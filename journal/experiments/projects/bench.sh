@@ -2,18 +2,19 @@
 # bench.sh prepare | projects | corvid | pipelines | batch | probe: the steps of a measurement at full size. Run it in a checkout; it works beside that.
 here=$(dirname "$(realpath "$0")") R=$PWD/rookery w=$PWD/../projects
 export ROOKERY_HOME=$PWD/../home ROOKERY_STATE=$PWD/../chip
-up() { $R up --image debian "$@" >/dev/null; trap '$R down; rm -rf $ROOKERY_STATE' EXIT; }
+up() { $R up --image debian --kernels ${KERNELS:-256} >/dev/null; trap '$R down; rm -rf $ROOKERY_STATE' EXIT; }
 case $1 in
 prepare)
-  go build -o rookery ./cmd/rookery; [ -e $w ] && exit
-  apt-get update -qq; apt-get install -y -qq mmdebstrap qemu-user-static debian-archive-keyring gcc-riscv64-linux-gnu libc6-dev-riscv64-cross >/dev/null
+  go build -o rookery ./cmd/rookery &
+  apt-get update -qq; apt-get install -y -qq mmdebstrap qemu-user-static debian-archive-keyring gcc-riscv64-linux-gnu libc6-dev-riscv64-cross >/dev/null; wait
   mkdir $w; cp -r . ../probe; (cd ../probe; python3 $here/../a-builds-path/probe.py; python3 $here/knobs.py; go build -o rookery ./cmd/rookery) &
   (cd $w; $here/projects.py fetch) &
-  $R image debian debian --with cmake,ninja-build,libgtest-dev; wait
-  $R bench build --quick --scale 0.1 # for its unpacked image, and Lua's source
+  [ -e $ROOKERY_HOME/images/debian ] || $R image debian debian --with cmake,ninja-build,libgtest-dev; wait
+  ROOKERY_STATE= $R bench build --quick --scale 0.1 --kernels 32 || exit # for its unpacked image, and Lua's source
   cd $w; cp -a $ROOKERY_HOME/rig/source-lua5.4 lua; cp -a $ROOKERY_HOME/rig/source-zlib zlib
   q() { $here/projects.py qemu $ROOKERY_HOME/rig/root-*/ $1; }
-  q ninja-build; q libogg & q libmd; wait ;; # which are nearly serial
+  q ninja-build & ninja=$! # the packages are nearly serial, as are its last steps
+  while [ ! -x ninja-build.work/b/ninja_test ] && kill -0 $ninja; do sleep 1; done; q libogg & q libmd; wait ;;
 projects) shift; up; cd $w; $here/projects.py chip $R "$@" ;;
 corvid)
   cd $w
