@@ -2,7 +2,7 @@
 # bench.sh prepare | projects | corvid | pipelines | batch | probe: the steps of a measurement at full size. Run it in a checkout; it works beside that.
 here=$(dirname "$(realpath "$0")") R=$PWD/rookery w=$PWD/../projects
 export ROOKERY_HOME=$PWD/../home ROOKERY_STATE=$PWD/../chip
-up() { $R up --image debian --kernels ${KERNELS:-256} >/dev/null; trap '$R down; rm -rf $ROOKERY_STATE' EXIT; }
+up() { $R up --image debian --kernels ${KERNELS:-256} ${WITHOUT:+--without $WITHOUT} >/dev/null; trap '$R down; rm -rf $ROOKERY_STATE' EXIT; }
 case $1 in
 prepare)
   go build -o rookery ./cmd/rookery &
