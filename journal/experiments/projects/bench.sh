@@ -24,15 +24,17 @@ corvid)
     sha1sum work/src/lua
   done ;;
 pipelines) up; timeout 30 $here/../pipelines/run $R "32 4096 20 8" "32 4096 200 8" "12 4096 20 32" "12 4096 200 16" "4 4096 100 32" ;;
-batch) # what `bench build` runs, with the probe
+batch) # what `bench build` runs, with the probe, once for each word of knobs.py: H is humble, and each S a spare core
   R=$PWD/../probe/rookery; export DBGLOG=$w/log; up; cd $w
   python3 -c "
 import time
 while 1: f = open('/proc/stat').readline().split(); print(time.time(), int(f[4]) + int(f[5]), flush=True); time.sleep(.5)" >idle.log &
-  for turn in $(seq ${2:-3}); do
+  for knobs in $2; do
+    echo $knobs >log.knobs; sleep 1
     rm -rf work; mkdir work; for i in 1 2 3 4 5 6; do cp -a lua work/l$i; done; for i in 1 2 3 4; do cp -a zlib work/zlib$i; done; : >log
-    TIMEFORMAT=%R; time $R exec --dir work -- sh -c 'for d in l?; do make -C $d/src -j8 lua SYSCFLAGS=-DLUA_USE_LINUX SYSLIBS=-Wl,-E >$d.log 2>&1 & done
+    TIMEFORMAT="$knobs %R"; time $R exec --dir work -- sh -c 'for d in l?; do make -C $d/src -j8 lua SYSCFLAGS=-DLUA_USE_LINUX SYSLIBS=-Wl,-E >$d.log 2>&1 & done
       for d in z*[0-9]; do (cd $d; CFLAGS=-O2 ./configure && make -j8 && make test) >$d.log 2>&1 & done; wait'
+    python3 ../probe/an.py log 4 t | awk '/^conf k/ { printf "%s ", $3 } END { print "" }'
   done; kill $!; python3 ../probe/an.py log 4 ${3:-twe} ;;
 probe)
   R=$PWD/../probe/rookery; export DBGMSG=1 DBGLOG=$w/log; up; cd $w; rm -rf work; cp -a $2 work; shift 2
