@@ -70,6 +70,9 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 	case foldermsg.AskDate:
 		askDate(n, peer, m)
 		return
+	case foldermsg.AskIfWanted:
+		n.Spawn(&tellIfWanted{peer: peer})
+		return
 	case foldermsg.GetBacklog:
 		g.tellBacklog(n, peer, m.Folder)
 		return
@@ -172,7 +175,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		f.journal.dropThrough(n, min(m.Through, f.journal.heard))
 		g.tidy(n, f)
 	case foldermsg.Shifted:
-		g.takeShift(f, m.By)
+		g.takeShift(f, m)
 	case foldermsg.Unsynced:
 		f.journal.failure, f.journal.failedThrough = m.Errno, f.journal.heard
 		g.changed.WakeAll()
@@ -278,7 +281,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 	if j := &f.journal; m.Ledgers != j.ledgers {
 		j.ledgers, j.mixedThrough = m.Ledgers, j.term+uint64(len(f.servers))
 	}
-	f.servers, f.privileged, f.lingers = append(f.servers, peer), m.Privileged, m.Lingers
+	f.servers, f.privileged, f.bound, f.lingers = append(f.servers, peer), m.Privileged, m.Bound, m.Lingers
 	if f.noteServer(peer, m); len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
 		f.watch(n)
@@ -317,7 +320,7 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 	j.term, f.toldIdle, f.sendTimer = j.term+1, false, nil
 	n.TellClient(f.servers[0], foldermsg.Serving{
 		Journal: j.name, Term: j.term, SameLedgers: same, Synced: j.synced, Sent: j.everSent,
-		Date: n.Date(), Shift: f.absence.shift, KeepShift: same > 0 && f.keepsShift(),
+		Date: n.Date(), Times: f.absence.times, Latest: g.timelinesOf(f.name.Account), KeepShift: same > 0 && f.keepsShift(),
 	})
 	f.tellLimits(n, nil)
 	f.followAgain(n)
