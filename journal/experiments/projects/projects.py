@@ -40,6 +40,6 @@ for name in [] if mode == 'fetch' else sys.argv[3:] or PROJECTS:
         json.dump(result, open(name + '.json', 'w'))
         continue
     times, got = run(name, lambda d: [sys.argv[2], 'exec', '--mount', d + ':/job', '--cwd', '/job', '-e', 'PATH=/usr/bin:/bin', '--'])
-    theirs, want = json.load(open(name + '.json')) if os.path.exists(name + '.json') else (dict.fromkeys(times, 0), got)
+    theirs, want = json.load(open(name + '.json'))
     print(name, *(f'{step} {t:.2f}/{theirs[step]:.1f}' for step, t in times.items()), f'x{sum(theirs.values()) / sum(times.values()):.2f}',
-          len(want), 'files, different:', [f for f in sorted({*got, *want}) if got.get(f) != want.get(f)][:4], flush=True)
+          len(want), 'files, different:', [f for f in sorted({*got, *want}) if got.get(f) != want.get(f)], flush=True)
