@@ -51,6 +51,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [where-the-time-goes.md](where-the-time-goes.md): a batch beside the day, by phase and along its critical path; what had pushed the chip over the cliff.
 - [halving-a-change.md](halving-a-change.md): where a change's 9 µs go, streaks of quick calls, and why it was not halved.
 - [fewer-trips.md](fewer-trips.md): enclosures, escorts and windows of 20 ms; a model of the windows, and why a close must wait.
+- [builds-against-qemu.md](builds-against-qemu.md): where each aim for builds, links, tests and pipelines stands, with its designs, its roofline and its miss.
 - [a-builds-path.md](a-builds-path.md): scripts that were parted from their logs, what one compiler leaves to the next, and what stands in the way.
 - [cheaper-builds.md](cheaper-builds.md): a batch of builds is bound by waits for its gateway; the profile at full size, and what was tried.
 
@@ -107,7 +108,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [hot-pages.md](hot-pages.md): how that policy was tuned.
 - [spreading-threads.md](spreading-threads.md): threads that leave on trial, runs of pages, and heaps that grow from afar.
 - [teams.md](teams.md): threads leave before they have run, for as many kernels as the host has cores, and go home one by one.
-- [pipelines.md](pipelines.md): long pipes are widened and go in batches, stages are placed by their ticks for each byte, and what a logged byte costs.
+- [pipelines.md](pipelines.md): why long pipes were widened and no longer are, how stages are placed by their ticks for each byte, and what a logged byte costs.
 - [saving-a-linkers-heap.md](saving-a-linkers-heap.md): checkpoints cost a link a tenth at full size, and why that was left.
 - [short-threaded-tools.md](short-threaded-tools.md): linkers and git cannot spread, so what one kernel spends on them: huge pages made ahead, checkpoints in a pipeline, workers that doze.
 - [surveys.md](surveys.md): the critical paths of cargo and `go build`, and finding out that threads would fight before any leaves.

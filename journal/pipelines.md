@@ -53,7 +53,7 @@ Threads were only measured, 32 of [habits/threads.c](experiments/habits/threads.
 
 ## Wide pipes were taken out
 They gave a wrong answer, and their model had been loosened to allow it: in `writer | head -c N` the writer could end with 0 where Linux always kills it, so `set -o pipefail` passed a script that fails there.
-The model is as it was, and `long_stream_kills_a_writer_that_is_too_far_ahead` in [flow.c](../guest/tests/flow.c) holds a pipe to its size. [The patch](experiments/pipelines/wide-pipes.patch) has the code. The figures above are with it.
+The model is as it was, and `long_stream_kills_a_writer_that_is_too_far_ahead` in [flow.c](../guest/tests/flow.c) holds a pipe to its size. [The patch](experiments/pipelines/wide-pipes.patch) has the code. The figures above are with it, and [today's](builds-against-qemu.md#pipelines-with-pipes-of-linuxs-size) are lower.
 
 | s and thousands of messages; 32 kernels on 3 cores, two runs | qemu-user | wide | batches within 64 KiB | neither, as now |
 |---|--:|--:|--:|--:|
@@ -79,5 +79,5 @@ But it must then be undone if the reader closes, with its stores and whatever it
 - The cost of a logged byte. Threads that share little pay it too, for each page that they fetch.
 - At full size `12 4096 1 32` still makes 37 moves, and is slower than on one kernel. We do not know what parts it.
 - On a host with fewer cores than stages, middling stages are parted although the host would do better with them together. `12 4096 20 16` is level with what it was.
-- A group of slight stages does not join the next group, a stage with threads is not reviewed, and sockets are not widened.
+- A group of slight stages does not join the next group, a stage with threads is not reviewed, and sockets were never widened.
 - A pipe on one kernel costs 7 to 8 µs for each 4 KiB written and read, a quarter of it for garbage. It has no quick path.
