@@ -49,6 +49,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [shares.md](shares.md): no job ruins another: effort, fork bombs, and the gate before a detached job.
 - [the-cliff.md](the-cliff.md): the day's second state, restraint, checkpoints in pieces, and two designs that lost.
 - [where-the-time-goes.md](where-the-time-goes.md): a batch beside the day, by phase and along its critical path; what had pushed the chip over the cliff.
+- [brief-children.md](brief-children.md): why `exec` was the slowest call of the day; the table once more; small savings that were left out.
 - [halving-a-change.md](halving-a-change.md): where a change's 9 µs go, streaks of quick calls, and why it was not halved.
 - [fewer-trips.md](fewer-trips.md): enclosures, escorts and windows of 20 ms; a model of the windows, and why a close must wait.
 - [builds-against-qemu.md](builds-against-qemu.md): where each aim for builds, links, tests and pipelines stands, with its designs, its roofline and its miss.

@@ -66,3 +66,21 @@ At full size there are four times as many sockets for each kernel, too, and each
 | slack of 16 to 40 ms | 413 ms | 94 |
 
 The machine's noise was larger than either setting's effect, so neither was changed.
+
+## Where 0.4.0 stands
+On 256 kernels and 32 virtual EPYC cores, unless a row says otherwise. **No Xeon was to be had, so none of its aims was measured.**
+
+| | aim; goal | measured | designs | roofline, and the miss |
+|---|---|---|---|---|
+| `workday` against qemu-user | 4.4; 6 | 3.2 to 3.4, and [about 3% more since](brief-children.md) | [cheaper changes](halving-a-change.md), [fewer trips](fewer-trips.md), [rules for cores](where-the-time-goes.md) | A batch is 1.15 times the 14.3 s that the day leaves. A day at its floor would allow 7.6 s. **Missed by a fifth** |
+| p99 of the worst kind | 130; 50 ms | 147 to 149 ms, of four kinds | pieces, a restrained start, less patience, [brief children](brief-children.md) | Patience is 100 ms. 70 costs 4% of the builds, and 30 a sixth more CPU a change. **Missed** |
+| a fifth of each core taken: p99; builds | 250 ms; 60% | [198 to 366 ms; 75%](where-the-time-goes.md#the-cliff), in steps beside endless compiles | [restraint by integration, serving](the-cliff.md), a quarter of the turns | Builds have 13 cores, so losing 6.4 outright would leave half. The p99 is met in two steps of three |
+| cores that wait up to a tenth of the time: made; p99 | all; 1 s | all and 0.6 s with 2.5 cores stolen. 95% and 6 s with 4, on a machine's first run | the same | The day needs 19 cores, and more once hurried. **Not met in every run** |
+| `day` alone, a change | 6; 3 µs | 8.0 | [streaks](halving-a-change.md), [prefetching](a-cheaper-day.md), fewer trips | The floor is 3, and the rest is cold caches. **Missed** |
+| `bursty`: within 50 ms; flat out | 99%; 2 million | 69%; 0.14 to 0.44 million | [less patience, less slack](bursty.md#no-regression-since-030) | Its bursts need 13 µs a call, for 23. **Missed** |
+| a small build beside empty loops; a fork bomb | 1.5 times; 1 | 1.06, 1.19; 2.3, 2.4, on two or three crowded cores | [turns by effort, a bomb as one computation](shares.md) | 1. Met for loops, and **missed** for the bomb |
+| 300 jobs at once, against 48 | 90% | 1,853 a minute, between 1,992 and 2,182: 85 to 93% ([queue](experiments/where-the-time-goes/queue)) | [a queue of computations](the-queue.md), [a gate for detached jobs](shares.md#the-gate) | 100%. At the edge. Attached jobs still start, and take memory |
+| longest stall: a kill; a pause; a cut | 1.9; 1 s | 1.0 s; earlier 1.8; not measured | [rushing, shorter replays](stalls-in-the-day.md) | To notice a pause takes 1.35 s or more. No longer than it was, as far as measured |
+| host memory | 22 GiB | 16.6 to 21.1 | | met |
+
+No short cut was deleted at the end. `pieces` came nearest, and the rest that [were idle in the day](switches.md) serve workloads that were not run again at full size.
