@@ -115,6 +115,8 @@ A fourth model that wrote none of the changes read each file that lost a line in
 | storage/folder/override_test.go | It wants success where it wanted a refusal, and so no longer that the filled directory's ctime stands. That follows the product, which widens the directory again. The one that is not filled is checked as strictly |
 | test/folder_filling_test.go, folder_errors_test.go | Stricter: two more kinds of host, and `umount` with no retry |
 | test/random_calls_test.go, emulator_test.go; fs/fakehost_test.go; stamp_test.go; timing_test.go; pipeline_test.go | As strict: additions, names and signatures. The new random calls kill no server while a job has a removed file open, which is where [one error](trying-to-break-0.4.md#after-091e1c92) is |
+| test/swell_test.go, emulator_exactness_test.go; kernel/testdata/seeded.c | As strict: the same sizes, steps and checks, now for an ordinary user too |
+| hostnet/dial_test.go | As strict for root. For a user whom Linux refuses the filter it skips, where it failed before it had tested anything |
 | insight/compare_test.go | The cases of 0.1.0's reports went with that code, and the changelog has the step |
 | test/open: bk6, bd2 | Narrower, and their old cases are tests that pass |
 

@@ -156,6 +156,7 @@ A fourth tester, a model that wrote none of that work, tried each change as it w
 | emptied hosts | Detached jobs on three hosts that were emptied, killed and stopped needed no `attach` |
 | clocks | The audit's `hosts-clocks`, seed 191584201: 10 faults, 7,053 calls |
 | elections | `rookery check --hosts 5` with cuts, storms and late hosts, seed 2418200910: 69,702 calls, 30 faults. Every promise was kept |
+| all together, at 0fa3b022 | `rookery check --kernels 8 --load build,day`, with 30 faults of 19 kinds. Every promise was kept |
 
 One alarm was the tester's own. A job's write replaced the host's byte with status 0, but it had waited for the next server, and so came after.
 
