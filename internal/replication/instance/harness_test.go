@@ -47,7 +47,10 @@ func TestMain(m *testing.M) {
 	cfg.StartRescuer = func(conn *os.File) (func(), error) {
 		cmd := exec.Command(os.Args[0], "rescuer")
 		cmd.Stdin, cmd.Stderr = conn, os.Stderr
-		return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }, cmd.Start()
+		return func() {
+			_ = cmd.Process.Kill()
+			go func() { _ = cmd.Wait() }() // as a chip does, since that takes as long as a sync hangs
+		}, cmd.Start()
 	}
 	log.SetFlags(log.Lmicroseconds)
 	log.SetPrefix(fmt.Sprintf("[%d] ", cfg.ID))
