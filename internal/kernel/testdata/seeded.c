@@ -109,6 +109,8 @@ static struct timespec after(clockid_t clock, long ns) {
 
 static void mark_signal(int signal) { mark(signal); }
 
+static const char *locked_file = "/tmp/seeded";
+
 static void do_something(long self, unsigned long choice) {
     char byte = self;
     struct timespec time;
@@ -130,16 +132,13 @@ static void do_something(long self, unsigned long choice) {
         if (!(fd = OK(fork()))) _exit(trail & 127);
         mark(TEMP_FAILURE_RETRY(waitpid(fd, &status, 0)) == fd), mark(status);
         break;
-    case 6: { /* a file that another kernel keeps, and its lock. Under `riscv64` it is the host's, where /tmp is everybody's */
-        char path[4096];
-        snprintf(path, sizeof path, "%s/seeded", getenv("TMPDIR") ?: "/tmp");
-        fd = OK(open(path, O_RDWR | O_CREAT, 0600));
+    case 6: /* a file that another kernel keeps, and its lock */
+        fd = OK(open(locked_file, O_RDWR | O_CREAT, 0600));
         OK(TEMP_FAILURE_RETRY(flock(fd, LOCK_EX)));
         mark(pread(fd, &status, 1, 0) >= 0), mark(pwrite(fd, &byte, 1, 0)), OK(fstat(fd, &file)), OK(flock(fd, LOCK_UN)), close(fd);
         mark(file.st_mtim.tv_nsec);
         CHECK(labs(after(CLOCK_REALTIME, 0).tv_sec - file.st_mtime) <= 1);
         break;
-    }
     case 7: mark(after(CLOCK_MONOTONIC, 0).tv_nsec), mark(after(CLOCK_PROCESS_CPUTIME_ID, 0).tv_nsec), mark(sched_getcpu()); break;
     case 8: printf("%ld %lx\n", self, trail), fflush(stdout); break;
     case 9: mark(sched_setaffinity(0, sizeof(long), (cpu_set_t *)&(long){1})); break;
@@ -181,7 +180,8 @@ static int medley(void) {
     return 0;
 }
 
-static int failing_medley(void) { return !medley(); }
+/* This one runs under `rookery riscv64`, where /tmp is the host's, and so everybody's. */
+static int failing_medley(void) { return locked_file = "seeded", !medley(); }
 
 /* ---- One thread waits for stdin while another computes ---- */
 
