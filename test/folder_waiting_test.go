@@ -159,3 +159,23 @@ func TestABuildInAVolumeTakesNoStaleProductOfTheFolder(t *testing.T) {
 	run(t, on(t, chip, "exec", "--volume", "ws:/work", "--mount", dir+":/src:ro", "--cwd", "/src", "--", "bash", "-o", "pipefail", "-c", copyOfTheRecipe(t)))
 	expect(t, "the build", run(t, on(t, chip, "exec", "--volume", "ws:/work", "--cwd", "/work", "make")), counted(9)+"kept\nempty\n")
 }
+
+// It has no timer and does not run, as an idle server does not. But it waits for the chip, and so the job waits for it.
+func TestAJobWaitsForAProcessThatWaitsForItsFolder(t *testing.T) {
+	onLastingMachines(t, func(t *testing.T, m *machine) {
+		dir := t.TempDir()
+		sh := m.shell(t, "--dir", dir)
+		gate := "/tmp/" + sh.tag
+		sh.do(fmt.Sprintf("(cd /; until [ -e %s ]; do sleep 0.1; done; mkdir /job/late; echo last) &", gate))
+		sh.enter("exit 9\n")
+		resume := m.pauseServer(sh)
+		m.job(t, ": >"+gate).ends(0)
+		m.awaitBlocked(sh)
+		time.Sleep(2 * time.Second) // which is longer than the patience with an idle process
+		resume()
+		if got := sh.ends(9); !strings.HasSuffix(got, "\nlast\n") {
+			t.Errorf("the job has said %q", got)
+		}
+		expect(t, "the folder", onHost(t, dir, "ls"), "late\n")
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -128,6 +129,10 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 		did = worked
 	case ran:
 		did = dozed
+	case now.Doubtful && fs.AwaitsFolder(n, j.folders):
+		did = heldUp
+	case now.Doubtful && len(j.folders) > 0:
+		did = doubtful
 	}
 	l.silence.spend(l.pause, did, now.Soonest)
 	byShell := j.streams.hadJobControl(n)
