@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
 // folderWith returns a new folder in which a script has run.
@@ -170,4 +172,15 @@ func TestAReplacedFileKeepsItsOwner(t *testing.T) {
 	dir := folderWith(t, "echo old >a; chown 1234:99 a")
 	temporaryMachine(t).job(t, "sed -i s/old/new/ a", "--dir", dir).ends(0)
 	expect(t, "the file", onHost(t, dir, "stat -c %u:%g a; cat a"), "1234:99\nnew\n")
+}
+
+// Only root can enter the chip's /root.
+func TestAFolderInRootsHomeIsOpenToAJobOfAnotherUser(t *testing.T) {
+	t.Parallel()
+	need.Root(t, "to make a folder in /root")
+	dir := must(os.MkdirTemp("/root", "rookery-test-"))(t)
+	t.Cleanup(func() { must(0, os.RemoveAll(dir))(t) })
+	for user, want := range map[string]string{"1234": "/folders" + dir, "nobody:0": "/folders" + dir, "root": dir, "0:99": dir} {
+		expect(t, "the place of "+user, temporaryMachine(t).job(t, "pwd -P >place; cat place", "--user", user, "--dir", dir).ends(0), want+"\n")
+	}
 }

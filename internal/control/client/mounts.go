@@ -84,7 +84,7 @@ func (s *session) placeFolders(root *image.Tree) error {
 		}
 		s.start.Dir, s.start.JobPath = dir, path.Join(displacedFolders, s.job.folderNumber, dir)
 		s.start.ClaimsPath = !s.chip.IsTemporary() && s.job.folderNumber == "" // no other folder has that number
-		if s.job.folderNumber == "" && isFreePath(dir, root, mounts) {
+		if s.job.folderNumber == "" && isFreePath(dir, root, mounts) && !isShutTo(s.job.User, dir) {
 			s.start.JobPath = dir
 		}
 		s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: s.start.JobPath, Dir: dir})
@@ -141,6 +141,12 @@ func isFreePath(dir string, root *image.Tree, others []message.Mount) bool {
 		}
 	}
 	return true
+}
+
+// isShutTo reports whether a path leads through the chip's /root, which a job of another user cannot enter.
+func isShutTo(user, dir string) bool {
+	name, _, _ := strings.Cut(user, ":")
+	return hostfile.Within(dir, "/root") && !slices.Contains([]string{"", "root", "0"}, name)
 }
 
 // atAnotherPath returns the job that has been prepared, for a second try with a path that only its folder has.
