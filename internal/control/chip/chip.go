@@ -167,7 +167,7 @@ func (c *Chip) CheckUsable() error {
 		return err
 	}
 	switch {
-	case c.owner != nil || c.processes().Running():
+	case c.owner != nil || c.processes().Running() || c.runsAfterRoll():
 		return nil
 	case c.processes().CheckInReach() != nil:
 		return c.processes().CheckInReach()

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -164,6 +165,17 @@ func (c *Chip) askToRoll(ctx context.Context, next nextProgram) error {
 		return fmt.Errorf("`rookery host` in %s %s: see what it said", c.State, failure)
 	}
 	return err
+}
+
+// runsAfterRoll waits out the moment in which a host that rolls has no instances, and reports whether it has them again.
+func (c *Chip) runsAfterRoll() bool {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_ = wait.Until(ctx, func() bool { // in its exec the host has no pid, and the request is still there
+		return !hostfile.Exists(c.Path(RestartMark)) || !hostfile.Exists(c.Path(nextProgramName)) && c.HostProcess().PID() == 0
+	})
+	return c.processes().Running()
 }
 
 // askedToRoll is for `rookery host`. It returns a nextProgram, or nil. A request that it refuses is removed, as the next program removes any other.

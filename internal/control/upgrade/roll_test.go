@@ -202,3 +202,26 @@ func TestAHostKeepsItsProgramIfItCannotRunTheNext(t *testing.T) {
 	hosts[0].says("cannot change to the program")
 	same(t, "a job's output", f.sites[0].do("exec", "echo", "ran"), "ran\n")
 }
+
+// A host that rolls has no instances for a moment, but it is not down.
+func TestCommandsWaitForAHostThatRolls(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.serve(thisVersion(t), 0, 1, 2)
+	var l load
+	t.Cleanup(l.stop)
+	for range 4 {
+		l.clients.Go(func() {
+			for !l.ending.Load() {
+				if _, err := rig.Output(f.sites[0].bare("jobs", "--state", f.sites[0].state, "--timeout", "2m")); err != nil && t.Context().Err() == nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	for _, binary := range []string{pointRelease(t), thisVersion(t)} {
+		f.sites[0].with(binary).start("upgrade").ends(0, "host h0 now runs")
+	}
+	l.stop()
+}
