@@ -67,13 +67,32 @@ Each was `.ci/run` in a fresh clone, as root on 32 cores, unless its row says ot
 | 146cbe8f | 29 minutes; and 27 | the same, twice |
 | 0b667dae, the narrow tests of `./test`, two to a core | | 1,788 passed. The 2 tests of the page in Chromium failed, since a change had made a status's empty warnings `null`. That is mended |
 | e03cfeff | 24 minutes | 18,323 passed, 0 failed, 141 skipped |
+| 091e1c92 | 24 minutes, twice | 18,321 passed, 0 failed; and passed |
+| ee1a7329, on 24 cores beside a run on the other eight | 33 minutes | 19,276 passed. 2 tests failed, both by their own fault: see below |
 
-No whole run has been made on two cores without root. It would take over four hours, by the CPU time of a run on 32.
-The tests that most want more cores were run so at 77dde77d, as `nobody`, one by one and on a busy host: the first 26 that declare more than two in `needs.txt`. All passed, or skipped for want of root, in 94 minutes. `TestWorkloads` alone took 26.
+`TestKeepersWhoseSyncsHangHoldUpNoOthersOutput` hung under the race detector. A rescuer had been silent for 3 s on the crowded host, and the test's stand-in for the code that kills it waited for its end, which a hung sync holds up. A chip reaps it in the background, and so does the test now. With every first rescuer stopped on purpose it passes.
+`TestOneSeedGivesOneRun` failed for a change of ours that was not hunted: a `getenv` in its guest, which makes the run depend on the environment.
 
 `TestAHeapIsNotTakenForSwollenFiles` got ENOSPC in 6 of 35 runs with stalls. [Three causes](bugs/dj1-overwrite-is-refused-after-a-pause.md) are mended, and it has since passed 72 of 72.
 
 `TestAHeldUpClientSaysWhyAndCanBeLeft` hung in 1 of 8 runs with stalls, by the hunt's fault. A stall changed the state that Linux shows for a stopped instance, so the client called that silent and not paused. A hunt now leaves stopped processes alone.
 
+## On two cores without root
+A whole run takes four hours so. [A patch](experiments/one-run-in-parts.patch) lets four runners share one, each on two cores of its own and with 15 GiB: a runner leaves out the jobs that another has claimed. So every job has run on two cores, but no one process has run them all.
+The user had no rights, and /usr/sbin was not on its `PATH`. The host was busy with other work.
+
+The first run, at 091e1c92, took 61 to 63 minutes in each part. 18,192 passed, 258 were skipped by name, and six tests failed. None of those had ever failed as root on 32 cores.
+
+| test | cause | what was done |
+|---|---|---|
+| `TestAJournalOutlivesATornWriteThatLengthensIt` | It kept all its 160 chips, which took over 15 GiB with the race detector | Each seed is a subtest |
+| `TestPromisesOnHosts`, `slow-everywhere` | `check` slowed the hosts one after another, with calls to all of them each time. The first was slow alone, and gave up its kernels. That is inferred from the times, and from its being the first | All are slowed in one change. 0 of 6 hunted runs on two cores failed |
+| `TestTheEmulatorInAChroot` | `chroot` is in /usr/sbin | It looks there too |
+| `TestADialFromADeadPortIsMadeFromAnother` | This Linux lets only root filter a TCP socket | It skips by name for a user who is refused |
+| `TestAFailedRunSaysHowToRepeatIt` | Its guest used the host's /tmp/seeded, which root's run had left | The file is in its own folder |
+| `TestAGuestOutlivesADiskThatAnotherProgramFills` | `mount` repeated the old `uid=`, which means nothing in a user namespace | The remount names its source |
+
+SECOND
+
 ## What is left
-- **The stand-in** of run 2.
+`TestAStandInWithNoDiskKeepsToItsMemory` in run 2, and `TestWhatMayNotBeReadCanBeUsedAsOnLinux` once, failed at a load of over 200 and left too little evidence. Neither has a cause. Each has since passed 45 hunted runs of 45, beside other work.

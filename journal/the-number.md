@@ -84,3 +84,8 @@ On 256 kernels and 32 virtual EPYC cores, unless a row says otherwise. **No Xeon
 | host memory | 22 GiB | 16.6 to 21.1 | | met |
 
 No short cut was deleted at the end. `pieces` came nearest, and the rest that [were idle in the day](switches.md) serve workloads that were not run again at full size.
+
+### The final runs
+[performance.md](../docs/performance.md) has them. In turn with 6d5399bb, ec42a8df made 85,867, 81,888 and 82,722 jobs an hour for 51,810, 59,224 and 64,259, with a worst p99 of 141 to 145 ms. Three small fixes came after it, and were not timed.
+qemu-user made 22,132, 23,668, 26,380, 25,824, 27,047 and 27,519 in the six runs, in order, and why it grew faster is not known. Against the fastest the number is 3.0 to 3.1, so **the 3.2 to 3.4 above owed something to a slower qemu-user.** The gain on 6d5399bb is 1.3 to 1.7 times.
+The first version's `build` alone was a tenth faster than today's in one run, with no syncs and a copy of its folder.
