@@ -88,3 +88,18 @@ func TestWithNoUserNamespaceOnlyWhatIsFilledIsWidened(t *testing.T) {
 	g.succeed(writing(foldermsg.Append, g.target("filled/a"), 2, "job\n"))
 	expect(t, "the rest", g.host("stat -c %a filled filled/a; ls filled; cat filled/a"), "555\n444\na\nd\n1\njob\n")
 }
+
+func TestAnothersReadOnlyDirectoryIsRefusedWithItsCause(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("only root can give a file away")
+	} else if !isBoundByModes(t, "setfcap") {
+		return
+	}
+	g := servingReadOnly(t)
+	before := g.host("chown 1234 filled; stat -c '%a %z' filled")
+	t.Cleanup(func() { g.host("chown 0 filled") })
+	result := g.change(filling(g, "filled/d"))
+	expect(t, "the error", result.Errno, abi.EACCES)
+	expect(t, "the note names the cause", strings.Contains(result.Note, "its directory is read-only"), true)
+	expect(t, "the directory", g.host("stat -c '%a %z' filled"), before)
+}
