@@ -91,3 +91,20 @@ func TestASampleHasNoHashOfAnotherUsersFiles(t *testing.T) {
 		}
 	}
 }
+
+// The command has found the user and recorded the key. Then a host starts, finds that record, and revokes the key first.
+func TestARevokeThatAHostOvertakesSucceeds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	ann, ctx := c.addUser("ann"), within(t, 2)
+	chip := must(control.Open(c.hosts[0].State))(t)
+	must(0, chip.RecordRevoked(ctx, must(client.Users(ctx, chip))(t)[0].PublicKey))(t)
+	c.stop(2)
+	c.start(2)
+	waitUntil(t, "the host has revoked the key", func() bool { return len(must(client.Users(ctx, chip))(t)) == 0 })
+	must(0, client.RevokeUser(ctx, chip, "ann", true))(t)
+	begin(t, ann("jobs")).ends(125, "revoked")
+	if err := client.RevokeUser(ctx, chip, "ann", false); err == nil {
+		t.Error("a user who was not found has been revoked")
+	}
+}

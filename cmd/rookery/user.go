@@ -67,10 +67,11 @@ func revokeUser(ctx context.Context, c *chip.Chip, args []string) error {
 		return err
 	}
 	var unrecorded error
-	if i := slices.IndexFunc(users, func(u message.User) bool { return u.Name == args[0] }); i >= 0 { // first, since only the list has the key
+	i := slices.IndexFunc(users, func(u message.User) bool { return u.Name == args[0] })
+	if i >= 0 { // first, since only the list has the key
 		unrecorded = c.RecordRevoked(ctx, users[i].PublicKey)
 	}
-	return errors.Join(client.RevokeUser(ctx, c, args[0]), unrecorded)
+	return errors.Join(client.RevokeUser(ctx, c, args[0], i >= 0), unrecorded)
 }
 
 func userListCommand() *cobra.Command {
