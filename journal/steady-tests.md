@@ -92,7 +92,8 @@ The first run, at 091e1c92, took 61 to 63 minutes in each part. 18,192 passed, 2
 | `TestAFailedRunSaysHowToRepeatIt` | Its guest used the host's /tmp/seeded, which root's run had left | The file is in its own folder |
 | `TestAGuestOutlivesADiskThatAnotherProgramFills` | `mount` repeated the old `uid=`, which means nothing in a user namespace | The remount names its source |
 
-SECOND
+The second run, at ee1a7329 with the last form of `seeded.c`, took 63 or 64 minutes in each part: **19,135 passed, none failed,** and 282 were skipped.
+`TestAJobThatAloneReadsStdinNeedNotWait` took five minutes in both. Its session had processes of root's, whose descriptors are hidden and so count as readers, which is the likely cause.
 
 ## What is left
 `TestAStandInWithNoDiskKeepsToItsMemory` in run 2, and `TestWhatMayNotBeReadCanBeUsedAsOnLinux` once, failed at a load of over 200 and left too little evidence. Neither has a cause. Each has since passed 45 hunted runs of 45, beside other work.

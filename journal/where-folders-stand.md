@@ -9,7 +9,7 @@ Cells are medians of five, or of three on three hosts, after a first round. The 
 | open bugs of folders and streams | 16 | 3, each proved impossible | 6 in the README, and 2 after an upgrade or a reboot | missed |
 | six C++ files with their headers, against a volume: one host | 1.2 | 1.0 | 1.01: 1.77 s for 1.75 | met |
 | three hosts | 1.7 | 1.0 | 0.80: 2.25 s for 2.81 | met |
-| `build`, against 0b1bbdee's rate | 0.8 to 0.9 | over 1 | 0.77, 1.10, 0.90 and 0.82 in four pairs, at a tenth of its size | missed |
+| `build`, against 0b1bbdee's rate | 0.8 to 0.9 | over 1 | 0.77, 1.10, 0.90 and 0.82 in four pairs, at a tenth of its size. At full size, later: 124, 126 and 123 thousand jobs an hour for 140, 122 and 120 | no difference shows |
 | `grep -r` in a cached tree | 8 to 10 | 1.1 | 1.9: 0.73 s for 0.38. On three hosts 1.09: 1.76 for 1.61 | missed on one |
 | `git status` there | not measured | 1.1 | 2.05: 0.45 s for 0.22 | missed |
 | a first `cat` of 100,000 files | 246 s, and Linux 2 | a tenth | 24.3 s, and Linux 2.4; once. 6d5399bb was not run beside it | about met |
