@@ -40,4 +40,5 @@ if ! command -v riscv64-linux-gnu-gcc >/dev/null; then
 	exit 2
 fi
 
+go mod download # some tests list the packages of every platform, and have no network
 exec go tool runner "$@"

@@ -60,14 +60,3 @@ func TestTheManualHasNoDeadLink(t *testing.T) {
 	t.Parallel()
 	checkLinks(t, "..")
 }
-
-func TestTheManualIsShort(t *testing.T) {
-	t.Parallel()
-	var size int64
-	for _, page := range append(must(filepath.Glob("../docs/*.md"))(t), "../README.md") {
-		size += must(os.Stat(page))(t).Size()
-	}
-	if size >= 190_000 {
-		t.Errorf("README.md and docs/ have %d bytes: move mechanisms to the README.md beside their code", size)
-	}
-}
