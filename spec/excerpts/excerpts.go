@@ -2,6 +2,7 @@
 //
 // The host writes two files in any order. The server looks at a file, then names those that have events as restless, and then answers.
 // The chip keeps a fetched file until a report takes it away, and an excerpt only until the server's next message.
+// A job writes other bytes of the first file. The chip then overlooks a report of that, and the file lags until it has been asked about again.
 //
 // Property: once a read has shown a write, no later read lacks an earlier one.
 package main
@@ -17,6 +18,7 @@ var variants = map[string]string{
 	"events-first":    "the server names the restless files before it looks",
 	"lasting-excerpt": "an excerpt is kept until its own file is reported",
 	"early-rest":      "a file ceases to be restless before its events have been reported",
+	"lagging-reads":   "a read takes the bytes of a file whose report has been overlooked",
 }
 
 var variant string
@@ -49,6 +51,8 @@ type state struct {
 
 	marked            uint8
 	fetched, excerpts [files]cached
+	// dirty and lags are sets of files.
+	dirty, lags uint8
 	// asking says that the guest waits. shown is the latest write that it has seen.
 	asking, outOfOrder bool
 	shown              uint8
@@ -85,6 +89,10 @@ func next(x *search.Stepper[state]) {
 			x.Try(search.Step{Format: "the guest reads file %d", A: file}, func(t *state) { t.read(file) })
 		}
 	}
+	x.Try(search.Step{Format: "the job writes, or the host answers its writes"}, func(t *state) { t.dirty ^= 1 })
+	if x.From.lags != 0 && x.From.dirty == 0 {
+		x.Try(search.Step{Format: "the chip takes the version that it had overlooked"}, func(t *state) { t.lags, t.fetched[0] = 0, cached{} })
+	}
 	if x.From.toChip[len(x.From.toChip)-2].kind == 0 {
 		server(x)
 	}
@@ -97,6 +105,8 @@ func (s *state) read(file uint8) {
 	kind, had := uint8(fetch), s.fetched[file]
 	if s.marked&(1<<file) != 0 && variant != "cached-reads" {
 		kind, had = read, s.excerpts[file]
+	} else if s.lags&(1<<file) != 0 && variant != "lagging-reads" {
+		return
 	}
 	if had.has != 0 {
 		s.show(file, had.write)
@@ -151,7 +161,9 @@ func (s *state) take(m message) {
 		s.marked = m.files
 	case report:
 		for file := range files {
-			if m.files&(1<<file) != 0 {
+			if m.files&s.dirty&(1<<file) != 0 {
+				s.lags |= 1 << file
+			} else if m.files&(1<<file) != 0 {
 				s.fetched[file], s.excerpts[file] = cached{}, cached{}
 			}
 		}

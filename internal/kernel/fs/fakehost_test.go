@@ -314,6 +314,8 @@ func (s *fakeServer) change(m *foldermsg.Change) foldermsg.Result {
 	}
 	if m.Op == foldermsg.Create { // one that is sent again names the file that it made before
 		m.File.Seen = foldermsg.State{}
+		delete(s.left, m.File.Handle)
+		delete(s.files, m.File.Handle)
 	}
 	files := [...]*fakeFile{s.open(&m.File), s.open(&m.To)}
 	unseen := [...]bool{files[0].state() != s.presumed(&m.File), files[1].state() != s.presumed(&m.To)}

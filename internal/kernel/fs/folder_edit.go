@@ -42,7 +42,7 @@ func mayReachHost(e Edit) bool {
 func (in *inode) needsBytes(e Edit) bool {
 	switch e := e.(type) {
 	case *write:
-		return !e.Append || in.object != nil || in.live.fetching > 0
+		return !e.Append || in.object != nil || in.live.fetching > 0 && !e.Series.Later
 	case Resize:
 		return e.Size > 0 || in.object != nil && !e.GrowOnly
 	case *Allocate, PunchHole, share, grantStores:
@@ -105,11 +105,15 @@ func (in *inode) prerequisite(n *node.Node, r *update) node.Request {
 		return &fetchBytes{File: r.File}
 	}
 	d := writerPart.Of(n).dirty[r.File.Inode]
-	if d != nil && mayReachHost(r.Edit) && (d.volume.folder() != r.File.Volume.folder() || len(d.next.tail) >= foldermsg.MostData/2 ||
-		d.next.patch != nil || patches && !d.next.isClean()) {
-		return &flushFile{File: r.File.Inode}
+	switch {
+	case d == nil || !mayReachHost(r.Edit):
+		return nil
+	case d.volume.folder() != r.File.Volume.folder():
+		d.endAppend()
+	case len(d.next.tail) < leastAppend && d.next.patch == nil && (!patches || d.next.isClean()):
+		return nil
 	}
-	return nil
+	return &flushFile{File: r.File.Inode}
 }
 
 // resume sees a prerequisite through. It returns ErrWait or nil.
@@ -208,7 +212,8 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 			changed = in.patchOf(r.Edit, changed)
 		}
 		if !changed.isClean() {
-			markDirty(t.Node, r.File, in, changed)
+			w, writes := r.Edit.(*write)
+			markDirty(t.Node, r.File, changed, writes && w.Append && w.Series != caps.Series{})
 		}
 	}
 	return answer, nil
@@ -305,8 +310,15 @@ func (in *inode) dirtOf(e Edit, was *Attributes) (d dirt) {
 }
 
 // flushesAtOnce reports whether the update must end with a flush. Otherwise one follows when the file is closed.
+//
+// Invariant: a mode is in the journal when the call that has set it returns. A round has its attributes last, so bytes that were
+// written later would otherwise reach the host under the old mode.
 func (r *update) flushesAtOnce(n *node.Node, in *inode) bool {
-	if in.live == nil || writerPart.Of(n).dirty[r.File.Inode] == nil {
+	if in.live == nil {
+		return false
+	}
+	d := writerPart.Of(n).dirty[r.File.Inode]
+	if d == nil {
 		return false
 	}
 	switch e := r.Edit.(type) {
@@ -315,7 +327,7 @@ func (r *update) flushesAtOnce(n *node.Node, in *inode) bool {
 	case Resize:
 		return e.ByName && !e.Opens
 	case SetMode, SetOwner, SetTimes, SetXattr:
-		return part.Of(n).accesses[r.File.Inode].Count[writing] == 0
+		return d.next.sets&foldermsg.SetsMode != 0 || part.Of(n).accesses[r.File.Inode].Count[writing] == 0
 	}
 	return false
 }
@@ -324,6 +336,9 @@ func (r *update) flushesAtOnce(n *node.Node, in *inode) bool {
 type rewrite struct{}
 
 func (rewrite) apply(_ *node.Task, in *inode) (any, error) {
+	if !in.live.kept { // the gateway's record is new
+		in.live.flushes = 0
+	}
 	in.live.kept = !in.live.released
 	return nil, nil
 }
@@ -352,6 +367,8 @@ type dirt struct {
 	// extents are in order, and apart. overwrites says that they are not all from appends.
 	extents    []extent
 	overwrites bool
+	// seams are some offsets, in order, at which one append has ended and another begun.
+	seams []int64
 	// tail is what has been appended, at tailAt, to a file that is Unfetched.
 	tail   []byte
 	tailAt int64
@@ -384,6 +401,11 @@ func (d *dirt) add(later dirt) {
 			d.extents[last].end, d.overwrites = min(d.extents[last].end, later.cut), true
 		}
 	}
+	if later.cuts || later.overwrites {
+		d.seams = nil
+	} else if len(later.extents) > 0 && len(d.extents) > 0 {
+		d.addSeam(later.extents[0].start)
+	}
 	for _, e := range later.extents {
 		d.addExtent(e)
 	}
@@ -397,6 +419,35 @@ func (d *dirt) add(later dirt) {
 	}
 	d.overwrites = d.overwrites || later.overwrites || d.grows
 	d.mayStore, d.stored = d.mayStore || later.mayStore, d.stored || later.stored
+}
+
+// leastAppend is how many bytes of appends are worth a Change of their own.
+const leastAppend = foldermsg.MostData / 2
+
+func (d *dirt) addSeam(at int64) {
+	last := d.extents[0].start
+	if len(d.seams) > 0 {
+		last = d.seams[len(d.seams)-1]
+	}
+	if at-last >= leastAppend {
+		d.seams = append(d.seams, at)
+	}
+}
+
+// endOfAppend is where the Append that begins an extent ends.
+func (d *dirt) endOfAppend(e extent) int64 {
+	if next, _ := slices.BinarySearch(d.seams, e.start+1); next < len(d.seams) {
+		e.end = min(e.end, d.seams[next])
+	}
+	return min(e.end, e.start+leastAppend+foldermsg.MostAppended)
+}
+
+// appended is the size of what has only appends.
+func (d *dirt) appended() int64 {
+	if len(d.extents) > 0 {
+		return d.extents[0].end - d.extents[0].start
+	}
+	return int64(len(d.tail))
 }
 
 func (d *dirt) addExtent(e extent) {

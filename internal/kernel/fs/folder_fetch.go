@@ -16,7 +16,8 @@ import (
 // How the inode of a live folder's file comes to have the host's version, and its bytes.
 //
 // Invariant: a version of the host's replaces the chip's only if the host has had all the chip's changes to that file. Otherwise it
-// is overlooked, and asked for again once they have been answered. The server then finds any conflict.
+// is overlooked, and asked for again once they have been answered. The server then finds any conflict. Meanwhile the file lags, and
+// serves no call: see folder_restless.go.
 
 func init() {
 	codec.Register((*refresh)(nil), refreshed{}, noteUnfetched{}, (*fetchBytes)(nil), (*askBytes)(nil), (*fetcher)(nil), (*resender)(nil))
@@ -35,6 +36,9 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	unchanged := same && !shifted && file.mode == stat.Mode && file.links == stat.Links
 	// The bytes of a file with no name may be the chip's last copy, so a new ctime alone does not drop them.
 	same = same || stat.Content == image.Hash{} && !hasOtherBytes(file.seen.Version, stat.Version) && g.hasLeft(name) && !g.isInSomeFolder(file)
+	if lags := !same && file.isRegular(); lags != file.lags {
+		g.files.Get(name).lags = lags
+	}
 	if unchanged && (stat.Content == image.Hash{} || stat.Content == file.content && f.fetchers[name] == nil) {
 		return
 	}
@@ -46,7 +50,9 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 		g.list(n, f, name, true).again = true
 		return
 	case g.unanswered(file.lastChange) || !file.news.admits(f.number, asked):
-		file.overlooked = true
+		if file.overlooked = true; file.lags {
+			round.Ask(t, name.Home, &update{File: Ref{f.volume(), name}, Edit: markRestless{}})
+		}
 		g.afterChanges(n, f, name, file)
 		return
 	}
@@ -93,6 +99,7 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 		(&pollShard{Dir: e.Inode}).poll(n).Install(n)
 	}
 	if in.takeLinks(stat); !in.isFlushed(n, e.Inode, e.Flushes) {
+		in.live.restless = in.live.restless || !e.Same && in.Mode&abi.S_IFMT == abi.S_IFREG
 		return answer, nil
 	}
 	hasBytes := stat.Size == 0 || stat.Content != image.Hash{}
@@ -269,7 +276,7 @@ func (r refreshed) Install(n *node.Node) {
 		file.content, file.pack = r.Stat.Content, r.Stat.Pack
 	}
 	file.seen.Version, file.mode, file.sharing.behind, file.sharing.presumed = now, r.Stat.Mode, false, r.Presumed
-	file.cut = foldermsg.Version{}
+	file.cut, file.lags = foldermsg.Version{}, false
 	file.renamed, file.relinked, file.story, file.overtaken = false, false, 0, file.overtaken || was != now
 	if r.Mapped || r.Bereft && f.held[r.Inode] == 0 { // the server may soon have no way to a file that it does not hold
 		g.fetch(n, f, r.Inode).forOpenFile = true

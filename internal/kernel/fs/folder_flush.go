@@ -113,12 +113,17 @@ type dirtyFile struct {
 	// next is for the next round, and mounts are all those that have a part in it.
 	next   dirt
 	mounts []uint32
+	// appending has the chunks of an append that is under way. The host's own appends must not come between those.
+	appending dirt
 	// Rounds are counted.
 	begun, ended, wanted uint64
 	waiters              node.Queue
 }
 
-func markDirty(n *node.Node, file Ref, in *inode, changed dirt) {
+func (d *dirtyFile) isClean() bool { return d.next.isClean() && d.appending.isClean() }
+
+// markDirty is told whether the change is a chunk of a long append.
+func markDirty(n *node.Node, file Ref, changed dirt, isChunk bool) {
 	w := writerPart.Of(n)
 	d := w.dirty[file.Inode]
 	if d == nil {
@@ -127,12 +132,33 @@ func markDirty(n *node.Node, file Ref, in *inode, changed dirt) {
 		w.dirtyIn[file.Volume.folder()]++
 	}
 	d.volume = file.Volume
-	d.next.add(changed)
+	if !isChunk {
+		d.next.add(changed)
+	} else if d.appending.add(changed); d.appending.appended() >= foldermsg.MostAppended {
+		d.endAppend()
+	}
 	d.mounts = withMount(d.mounts, file.Volume.Mount)
-	in.live.forgetSums(&changed)
+	w.flushLater(n)
+}
+
+func (w *writer) flushLater(n *node.Node) {
 	if !w.hasTimer {
 		w.hasTimer = true
 		n.Spawn(&flushTimer{n.Now() + flushPeriod})
+	}
+}
+
+// endAppend lets the next round have the chunks of a long append.
+func (d *dirtyFile) endAppend() {
+	d.next.add(d.appending)
+	d.appending = dirt{}
+}
+
+// noteWriteEnded follows the last chunk of a long write.
+func noteWriteEnded(n *node.Node, file node.Name) {
+	if w := writerPart.Of(n); w.dirty[file] != nil {
+		w.dirty[file].endAppend()
+		w.flushLater(n)
 	}
 }
 
@@ -144,7 +170,7 @@ func withMount(set []uint32, mount uint32) []uint32 {
 	return append(set, mount)
 }
 
-// forgetSums drops those of the pages that have been changed other than by a mapping.
+// forgetSums drops those of the pages that a round is to change other than for a mapping.
 func (l *liveInode) forgetSums(changed *dirt) {
 	if changed.cuts {
 		l.pageSums = nil
@@ -155,6 +181,18 @@ func (l *liveInode) forgetSums(changed *dirt) {
 		}
 		for page := e.start / vm.PageSize; l.pageSums != nil && page*vm.PageSize < e.end; page++ {
 			delete(l.pageSums, page)
+		}
+	}
+}
+
+// noteSent keeps the sums true of what the host gets. Mappings may have changed a page since it was found to differ.
+func (in *inode) noteSent(offset int64, data []byte) {
+	end := offset + int64(len(data))
+	for at := offset &^ (vm.PageSize - 1); at < end && in.live.pageSums != nil; at += vm.PageSize {
+		if pageEnd := min(at+vm.PageSize, in.Size); offset <= at && pageEnd <= end {
+			in.live.pageSums[at/vm.PageSize] = xxh3.Hash(data[at-offset : pageEnd-offset])
+		} else {
+			delete(in.live.pageSums, at/vm.PageSize)
 		}
 	}
 }
@@ -281,7 +319,7 @@ func (r *flusher) Serve(t *node.Task) (any, error) {
 			d.waiters.WakeAll()
 		}
 	}
-	if key := d.volume.folder(); d.next.isClean() {
+	if key := d.volume.folder(); d.isClean() {
 		delete(w.dirty, r.file)
 		if w.dirtyIn[key]--; w.dirtyIn[key] == 0 {
 			delete(w.dirtyIn, key)
@@ -309,7 +347,7 @@ func (r *flusher) request(n *node.Node) *recordFlush {
 		n.Ticks += uint64(r.bytes)
 	}
 	r.batch, r.bytes = nil, 0
-	if r.left.isClean() && r.dirty.next.isClean() && w.dirtyIn[v.folder()] == 1 && part.Of(n).volumeWriters[v.Name()] == 0 && v.Anchor != n.ID && !w.enrolments[v.folder()].waitedFor {
+	if r.left.isClean() && r.dirty.isClean() && w.dirtyIn[v.folder()] == 1 && part.Of(n).volumeWriters[v.Name()] == 0 && v.Anchor != n.ID && !w.enrolments[v.folder()].waitedFor {
 		request.Resign = w.resignation(n, v.folder())
 	}
 	return request
@@ -320,7 +358,7 @@ func (r *flusher) readBatch(t *node.Task) error {
 	s, d := part.Of(t.Node), r.dirty
 	in := s.inodes.Get(r.file)
 	if in == nil {
-		r.left, d.next, d.begun = dirt{}, dirt{}, d.ended+1
+		r.left, d.next, d.appending, d.begun = dirt{}, dirt{}, dirt{}, d.ended+1
 		return nil
 	}
 	if err := in.line.Lock(t); err != nil {
@@ -330,8 +368,14 @@ func (r *flusher) readBatch(t *node.Task) error {
 		if err := in.collectStores(t, r.file, &r.stores); err != nil {
 			return err
 		}
+		if d.next.stored || d.next.overwrites { // so the round goes by offsets, up to the present end
+			d.endAppend()
+		}
+		in.live.forgetSums(&d.next)
 		r.left, d.next, r.size, r.scanned, r.stores = d.next, dirt{}, in.Size, 0, node.Ask{}
-		r.stored, r.mounts, d.mounts = false, d.mounts, nil
+		if r.stored, r.mounts, d.mounts = false, d.mounts, nil; !d.appending.isClean() {
+			d.mounts = []uint32{d.volume.Mount}
+		}
 		d.begun++
 	}
 	if in.live.released {
@@ -396,9 +440,9 @@ func (r *flusher) addExtent(t *node.Task, in *inode) error {
 		r.left.extents = r.left.extents[1:]
 		return nil
 	}
-	end, op := min(e.end, e.start+foldermsg.MostData), foldermsg.Append
-	if r.left.overwrites {
-		op = foldermsg.Write
+	end, op := min(e.end, e.start+foldermsg.MostData), foldermsg.Write
+	if !r.left.overwrites {
+		end, op = r.left.endOfAppend(*e), foldermsg.Append
 	}
 	if in.object != nil && op == foldermsg.Write {
 		if data := min(in.object.NextData(e.start), e.end); data > e.start {
@@ -413,6 +457,9 @@ func (r *flusher) addExtent(t *node.Task, in *inode) error {
 		return err
 	} else if err == nil { // or else the store has lost bytes that came from the host
 		r.add(in, foldermsg.Change{Op: op, Offset: e.start, Stored: r.stored, Data: slices.Clone(data)})
+		if r.stored {
+			in.noteSent(e.start, data)
+		}
 	}
 	t.Node.Charge(len(data))
 	e.start = end

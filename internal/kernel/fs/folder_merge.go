@@ -187,7 +187,7 @@ func (m *listingMerge) differences(n *node.Node, g *gateway, f *folder) (list []
 	for i := range l.Entries {
 		e := &l.Entries[i]
 		named[e.Name] = true
-		if had := sh.entry(e.Name); isEntryName(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat)) {
+		if had := sh.entry(e.Name); isEntryName(e.Name) && !isDraftName(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat)) {
 			list = append(list, difference{e.Name, &e.Stat})
 		}
 	}

@@ -13,7 +13,10 @@ import (
 // A change of a name in a live folder is written through: the call holds its claims until the host has made the change, and only
 // then makes it on the chip. So O_EXCL, mkdir and rename are atomic among the host's programs too, and the host's errors are the call's.
 
-func init() { codec.Register((*makeAtGateway)(nil), madeAtGateway{}) }
+func init() { codec.Register((*nameChange)(nil), (*makeAtGateway)(nil), madeAtGateway{}) }
+
+// A hostPart is a nameChange or a firstLink.
+type hostPart interface{ step(*node.Task) error }
 
 // A nameChange is the host's part in such a call.
 type nameChange struct {
@@ -27,6 +30,8 @@ type nameChange struct {
 	// flags are those of the open that makes a file, or 0.
 	flags     uint32
 	noReplace bool
+	// endsDraft says that it takes a draft's name away, and so cannot be given up: see folder_draft.go.
+	endsDraft bool
 
 	flush         node.Ask
 	flushDoomed   node.Ask
@@ -121,7 +126,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		return abi.ENOENT
 	} else if g.isBeneath(c.names[1].Dir, moved.Inode) || g.isBeneath(c.names[0].Dir, c.entries[1].Inode) {
 		return abi.EINVAL // the host has moved a directory since the call looked
-	} else if !f.reachable() {
+	} else if !f.reachable() && !c.endsDraft {
 		return g.awaitServer(t, f, &c.volume)
 	}
 	entry := &change{
@@ -256,7 +261,9 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 		g.link(moved.Inode, to)
 		c.tellLinks(t, g, moved.Inode)
 	case foldermsg.Remove:
-		c.unlink(t, g, moved.Inode, from)
+		if !c.endsDraft {
+			c.unlink(t, g, moved.Inode, from)
+		}
 	case foldermsg.Rename:
 		g.move(moved.Inode, from, to)
 		c.unlink(t, g, old.Inode, to)
@@ -307,13 +314,16 @@ func (c *nameChange) tellLinks(t *node.Task, g *gateway, name node.Name) {
 // writeThrough is the host's part in addName.
 func (r *addName) writeThrough(t *node.Task) error {
 	v := r.At.Dir.Volume
-	if v.Kind == Live && r.host == nil {
+	switch {
+	case v.Kind != Live:
+		return nil
+	case r.host != nil:
+	case r.From != nil:
+		r.host = &nameChange{op: foldermsg.Link, volume: v, names: [...]hostName{r.From.hostName(), r.At.hostName()}, entries: [2]Entry{r.Entry}}
+	case r.New:
 		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, mtime: r.Mtime, flags: r.OpenFlags}
-		if r.From != nil {
-			r.host.op, r.host.names = foldermsg.Link, [...]hostName{r.From.hostName(), r.At.hostName()}
-		} else if !r.New { // O_TMPFILE has made it, and its bytes and attributes follow
-			r.host.mode, r.host.mtime = 0o600, t.Node.Date()
-		}
+	default:
+		r.host = newFirstLink(t.Node, r.At, r.Entry)
 	}
 	return r.host.step(t)
 }

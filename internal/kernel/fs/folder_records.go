@@ -80,6 +80,8 @@ type hostFile struct {
 	spared bool
 	// overlooked says that the host has told of another version while the chip had changes on their way.
 	overlooked bool
+	// lags says that the last version of which the host has told is not the inode's.
+	lags bool
 	// renamed and relinked say that the host has given it a name, or another count of links, since it was last refreshed.
 	// Either explains a new ctime.
 	renamed, relinked bool
@@ -374,8 +376,9 @@ type liveInode struct {
 	neverFetched bool
 	// restless is as in folder_restless.go.
 	restless bool
-	excerpt  *excerpt  // or nil
-	printers []printer // see printers.go
+	pause    *editPause // or nil
+	excerpt  *excerpt   // or nil
+	printers []printer  // see printers.go
 	// filler is the mount that has made it read-only, or 0: see folder_filling.go.
 	filler uint32
 	// busyIn are the folders that have been told that it is open for writing: see folder_writing.go.

@@ -67,7 +67,6 @@ type linking struct {
 	searching bool // the name that it was opened by is of no use
 	search    node.Round
 	backoff   backoff
-	rewrite   node.Ask
 	// These are for countAgain.
 	check   node.Ask
 	checked bool
@@ -131,11 +130,7 @@ func (p *Path) nameLink(t *node.Task, to *Path) (Entry, error) {
 	}
 	l := allocate(&p.progress().linking)
 	if links, _ := edit[uint32](t, &p.ask, p.found.Ref, nil); links == 1 { // O_TMPFILE has made it, and it has had no name
-		old, err := to.addName(t, &to.ask, file)
-		if err == nil && !old.exists() && p.found.Volume.Kind == Live {
-			_, err = edit[any](t, &l.rewrite, p.found.Ref, rewrite{})
-		}
-		return old, err
+		return to.addName(t, &to.ask, file)
 	}
 	if named && !l.searching {
 		if old, err := p.linkFrom(t, place{Dir: p.dir, Name: p.name}, to, file); err != abi.ESTALE {

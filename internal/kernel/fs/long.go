@@ -50,7 +50,11 @@ type endSeries struct{ File, Series node.Name }
 
 func (e endSeries) Deliver(n *node.Node, _ node.ID) {
 	s := part.Of(n)
-	if long := s.longWrites[e.File]; long != nil && long.series == e.Series {
+	long := s.longWrites[e.File]
+	if long != nil && long.series != e.Series {
+		return
+	}
+	if noteWriteEnded(n, e.File); long != nil {
 		delete(s.longWrites, e.File)
 		long.waiters.WakeAll()
 	}

@@ -39,7 +39,7 @@ type addName struct {
 	From      *place
 
 	claim    claim
-	host     *nameChange
+	host     hostPart
 	enrolled bool
 }
 

@@ -152,6 +152,10 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		s.endTurn(t, r.File.Inode, in)
 		return nil, long.waiters.Wait(t)
 	}
+	if paused := in.pauseFor(r); paused != nil {
+		s.endTurn(t, r.File.Inode, in)
+		return nil, paused.waiters.Wait(t)
+	}
 	if first := r.admit(n, in); first != nil {
 		return r.yieldTo(t, in, n.ID, first)
 	}

@@ -92,8 +92,10 @@ func (c fileCopy) outdatedSilently() fileCopy {
 func (a *attempt) noteWritten(before, now status, known bool) {
 	on := a.systems.of(now)
 	undated := on.local && !on.keepsTimes // so a later mapping can change it with no sign
+	// Only the very time of the chip's write tells that from the host's next. A disk may round it, or refuse it.
+	undated = undated || now.version.Mtime != a.clock.toHost(a.Mtime)
 	old := a.copies[now.id]
-	doubtful := a.shared || undated && a.view != nil || old.version == before.version && old.mayDiffer()
+	doubtful := a.shared || isCoarse(now.version) || undated && a.view != nil || old.version == before.version && old.mayDiffer()
 	if known {
 		a.copies[now.id] = fileCopy{version: now.version, doubtful: doubtful, shared: a.shared}
 	} else {
@@ -125,18 +127,26 @@ func (s *server) stateOf(st status) foldermsg.State {
 // keepCopy follows a change of the chip's that has moved a file's times, and none of its bytes.
 func (s *server) keepCopy(before, now status) {
 	if c, fetched := s.copies[now.id]; fetched && c.version == before.version && now.size() == before.size() {
-		c.version, c.doubtful = now.version, c.mayDiffer()
+		c.version, c.doubtful = now.version, c.mayDiffer() || isCoarse(now.version)
 		s.copies[now.id] = c
 	}
+}
+
+// isCoarse reports whether a disk seems to keep only whole seconds, or hundredths as exFAT does.
+func isCoarse(v foldermsg.Version) bool { return v.Ctime%int64(10*time.Millisecond) == 0 }
+
+// hasRested reports whether the disk's clock has ticked since a version, so that the next change gives another.
+func hasRested(v foldermsg.Version) bool {
+	tick := 50 * time.Millisecond
+	if v.Ctime%1e9 == 0 {
+		tick += 2 * time.Second
+	}
+	return v.Ctime < time.Now().Add(-tick).UnixNano()
 }
 
 // judge is asked before an open file is read, since otherwise a writer could finish in between. It tells whether the copy will be
 // doubtful, and whether that is because a program on this machine may have the file open for writing.
 func judge(r *os.File, st status, on system) (doubtful, written bool) {
-	tick := 50 * time.Millisecond
-	if st.version.Ctime%1e9 == 0 {
-		tick = 2 * time.Second
-	}
 	written = on.local && !hostfile.ChangesWillShow(int(r.Fd()))
 	if written && on.keepsTimes && (st.size() > rereadMaxSize || st.uid != self().uid) {
 		// Such a file is too costly to read again and again, or Linux will not tell of its writers. Once its pages are clean,
@@ -146,7 +156,7 @@ func judge(r *os.File, st status, on system) (doubtful, written bool) {
 	} else {
 		doubtful = written || !on.keepsTimes
 	}
-	return doubtful || st.version.Ctime >= time.Now().Add(-tick).UnixNano(), written
+	return doubtful || !hasRested(st.version), written
 }
 
 // reread finds out whether a file whose copy is doubtful has changed and kept its version.
@@ -215,7 +225,7 @@ func (s *server) adoptCopies(ctx context.Context, open []foldermsg.Target) error
 			if written {
 				s.watcher.noteWriter(name)
 			}
-			if written || t.Content != (image.Hash{}) {
+			if written || t.Content != (image.Hash{}) || isCoarse(f.version) {
 				s.copies[f.id] = fileCopy{version: f.version, content: t.Content, storedCopy: storedCopy{pack: t.Pack}, doubtful: true}
 				s.noteUse(name)
 				looks = append(looks, look{d, scope{names: []string{name.name}, rereadUpTo: anySize}})
@@ -241,9 +251,32 @@ func (s *server) rereadAfterEvent(d *directory, name string) int64 {
 	return rereadMaxSize
 }
 
+// putOffIfLarge follows an event that may be of a write which has left the times alone.
+func (s *server) putOffIfLarge(d *directory, name string) {
+	if c := s.copies[d.told[name].id]; c.doubtful && isCoarse(c.version) && c.version.Size > s.rereadAfterEvent(d, name) {
+		if d.putOff == nil {
+			d.putOff = map[string]bool{}
+		}
+		d.putOff[name] = true
+	}
+}
+
+// putOffRereads returns a look at each such file whose version is due.
+func (s *server) putOffRereads(isDue func(foldermsg.Version) bool) (looks []look) {
+	for _, d := range s.inUse {
+		for name := range d.putOff {
+			if isDue(s.copies[d.told[name].id].version) {
+				delete(d.putOff, name)
+				looks = append(looks, look{d, scope{names: []string{name}, rereadUpTo: anyDoubt}})
+			}
+		}
+	}
+	return looks
+}
+
 // largeDoubts returns a look at the doubtful files that a program has open, and that are too large to be read at every poll.
 func (s *server) largeDoubts() (looks []look) {
-	for _, e := range s.watcher.openFiles(mostOpens) {
+	for e := range s.watcher.openFiles(allFiles) {
 		d := s.inUse[e.dir]
 		if d == nil {
 			continue

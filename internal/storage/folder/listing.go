@@ -28,6 +28,8 @@ type directory struct {
 	linked map[string]bool
 	// unwatched has those of its other files that have no watch of their own: see links.go.
 	unwatched map[string]bool
+	// putOff has those of its files that are yet to be read again after an event: see putOffIfLarge.
+	putOff map[string]bool
 	// subdirs has the names of its directories. Their times change with no event here.
 	subdirs map[string]bool
 	// covered says that inotify reports its changes.

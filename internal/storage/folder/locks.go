@@ -88,7 +88,7 @@ func (s *server) reportAfterLock(ctx context.Context, t foldermsg.Target) error 
 	if err := s.reportEvents(ctx); err != nil {
 		return err
 	}
-	return s.reportUnwatched(ctx, s.unwatchedFiles(allFiles)...)
+	return s.reportUnwatched(ctx, s.unsureFiles()...)
 }
 
 // openForLocks opens what a Lock needs and l lacks. It returns the file's name if it had to look for that.

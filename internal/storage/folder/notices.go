@@ -249,6 +249,9 @@ func (s *server) eventLooks() []look {
 		if d != nil && s.stories[e]&foldermsg.Closed != 0 && s.watcher.unclosed[d.told[e.name].id] {
 			s.doubt(d, e.name)
 		}
+		if d != nil {
+			s.putOffIfLarge(d, e.name)
+		}
 		switch {
 		case d == nil:
 		case e.name == "":
@@ -262,6 +265,7 @@ func (s *server) eventLooks() []look {
 	if overflowed { // the others are listed again before any job uses them
 		for _, d := range s.dirs {
 			d.lost = true
+			s.watcher.suspectWriters(d)
 		}
 		for _, d := range s.inUse {
 			looks = append(looks, look{dir: d})
@@ -292,13 +296,13 @@ func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
 	add := func(d *directory, name string) {
 		looks = append(looks, look{d, scope{names: []string{name}, rereadUpTo: rereadUpTo}})
 	}
-	for _, e := range s.watcher.openFiles(most) {
+	for e, hasWriter := range s.watcher.openFiles(most) {
 		// The server itself keeps files open until it has synced them.
 		d := s.inUse[e.dir]
 		if d == nil {
 			continue
 		}
-		if c := s.copies[d.told[e.name].id]; c.doubtful || c.shared || c.content != (image.Hash{}) || c == (fileCopy{}) {
+		if c := s.copies[d.told[e.name].id]; hasWriter || c.doubtful || c.shared || c.content != (image.Hash{}) || c == (fileCopy{}) {
 			add(d, e.name)
 		}
 	}
@@ -320,8 +324,8 @@ func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
 	return looks
 }
 
-// mappable returns a look at the fetched files in use that are on overlayfs. Nothing there tells of a mapping that is older than
-// the watch, but a store through it moves the file's times (see judge).
+// mappable returns a look at the cached files in use of whose mappings Linux does not tell, as on overlayfs.
+// But a store through it moves the file's times (see judge).
 func (s *server) mappable() (looks []look) {
 	s.sweptAt = time.Now()
 	for d, names := range s.layered {
@@ -332,7 +336,7 @@ func (s *server) mappable() (looks []look) {
 		if s.inUse[d.id] == nil {
 			continue
 		}
-		maps.DeleteFunc(names, func(name string, _ bool) bool { return s.copies[d.told[name].id].content == image.Hash{} })
+		maps.DeleteFunc(names, func(name string, _ bool) bool { return s.copies[d.told[name].id] == fileCopy{} })
 		if len(names) > 0 {
 			looks = append(looks, look{d, scope{names: slices.Collect(maps.Keys(names))}})
 		}
@@ -351,6 +355,7 @@ func (s *server) noteLayered(name event) {
 
 // reportUnwatched looks at what can change with no event, after some other looks.
 func (s *server) reportUnwatched(ctx context.Context, looks ...look) error {
+	looks = slices.Concat(looks, s.askWriters(), s.putOffRereads(hasRested))
 	for _, d := range s.reliedOn() {
 		if !d.covered || d.lost {
 			looks = append(looks, look{dir: d})
@@ -404,10 +409,15 @@ func (s *server) unwatchedSubdirs(d *directory) (names []string) {
 	return names
 }
 
+// unsureFiles returns the looks that are too costly for each poll, and that a Check or a Lock cannot do without.
+func (s *server) unsureFiles() []look {
+	return slices.Concat(s.mappable(), s.putOffRereads(func(foldermsg.Version) bool { return true }), s.unwatchedFiles(allFiles))
+}
+
 // check answers a Check.
 func (s *server) check(ctx context.Context, m foldermsg.Check) error {
 	if !m.Brief {
-		if err := s.reportUnwatched(ctx, slices.Concat(s.looksAt(m.Names), s.mappable(), s.unwatchedFiles(allFiles))...); err != nil {
+		if err := s.reportUnwatched(ctx, append(s.looksAt(m.Names), s.unsureFiles()...)...); err != nil {
 			return err
 		}
 	}

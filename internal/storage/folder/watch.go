@@ -37,8 +37,11 @@ type watcher struct {
 	files   map[int32]event            // likewise
 	pending map[event]int              // the rank of each one's latest occurrence
 	count   int                        // of all events so far
-	// opens counts how often each file is open, and so may be mapped. It is not exact, since Linux merges equal events.
+	// opens counts how often each file is open, and so may be mapped. It is only a hint, since Linux merges equal events.
 	opens map[event]int
+	// unasked and writers are as in writers.go.
+	unasked map[foldermsg.FileID]map[string]bool
+	writers map[event]bool
 	// stories are those of the pending names, and unwatched the names whose files' own watches have ended.
 	stories    map[event]foldermsg.Story
 	unwatched  []event
@@ -60,6 +63,7 @@ var nextEvent = unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
 func newWatcher() *watcher {
 	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}, opens: map[event]int{}}
 	w.files, w.stories, w.unclosed = map[int32]event{}, map[event]foldermsg.Story{}, map[foldermsg.FileID]bool{}
+	w.unasked, w.writers = map[foldermsg.FileID]map[string]bool{}, map[event]bool{}
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return w
@@ -160,7 +164,7 @@ func (w *watcher) noteWriter(e event) {
 func (w *watcher) isOpen(e event) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.opens[e] > 0
+	return w.opens[e] > 0 || w.writers[e]
 }
 
 // catchUp takes in all that Linux has queued.
@@ -180,14 +184,18 @@ func (w *watcher) hasPendingClose(e event) bool {
 	return w.stories[e]&foldermsg.Closed != 0
 }
 
-// openFiles lists those that some program has open, unless there are more than most.
-func (w *watcher) openFiles(most int) []event {
+// openFiles has those that some program has open, unless there are more than most. It tells of each whether that is sure to be a writer.
+func (w *watcher) openFiles(most int) map[event]bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.opens) > most {
+	if max(len(w.opens), len(w.writers)) > most {
 		return nil
 	}
-	return slices.Collect(maps.Keys(w.opens))
+	open := maps.Clone(w.writers)
+	for e := range w.opens {
+		open[e] = w.writers[e]
+	}
+	return open
 }
 
 // take returns the events of all that has happened until now, each once, in the order of their latest occurrences.
@@ -286,6 +294,9 @@ func (w *watcher) noteLocked(watch int32, mask uint32, name string) {
 	w.noteFileLocked(watch, mask, rank)
 	dir, known := w.dirs[watch]
 	e := event{dir, name}
+	if known && mask&unix.IN_ISDIR == 0 {
+		w.noteUseLocked(e, mask)
+	}
 	switch {
 	case !known || mask&unix.IN_ISDIR != 0:
 	case mask&unix.IN_OPEN != 0 && len(w.opens) < mostOpens:
@@ -303,6 +314,7 @@ func (w *watcher) noteLocked(watch int32, mask uint32, name string) {
 	}
 	if mask&unix.IN_IGNORED != 0 {
 		delete(w.dirs, watch)
+		delete(w.unasked, dir)
 	}
 }
 

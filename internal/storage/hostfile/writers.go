@@ -31,12 +31,17 @@ func Lease(fd int) Writers { return writersBy(takeLease, fd) }
 // Elsewhere it has a lease for an instant, in which an open for writing that will not wait fails with EAGAIN.
 func AskWriters(fd int) Writers {
 	return writersBy(func(fd int) error {
-		if err := tryMark(fd); err == nil || err == unix.EAGAIN {
+		if err := tryMark(fd, ""); err == nil || err == unix.EAGAIN {
 			return err
 		}
 		defer unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK) // which fails if there is none
 		return takeLease(fd)
 	}, fd)
+}
+
+// AskWritersAt is AskWriters for a name in an open directory. It opens nothing, so it causes no event, and cannot tell without fanotify.
+func AskWritersAt(dir int, name string) Writers {
+	return writersBy(func(dir int) error { return tryMark(dir, name) }, dir)
 }
 
 func takeLease(fd int) error {
@@ -52,17 +57,18 @@ var (
 
 // tryMark fails with EAGAIN if a file has a writer. Linux then drops a mark that would last only until the next write, and says
 // nothing. But it cannot remove that one.
-func tryMark(fd int) error {
+func tryMark(fd int, name string) error {
+	const flags = unix.FAN_MARK_IGNORED_MASK | unix.FAN_MARK_DONT_FOLLOW
 	group, err := markGroup()
 	if err != nil {
 		return err
 	}
 	marking.Lock()
 	defer marking.Unlock()
-	if err := unix.FanotifyMark(group, unix.FAN_MARK_ADD|unix.FAN_MARK_IGNORED_MASK, unix.FAN_OPEN, fd, ""); err != nil {
+	if err := unix.FanotifyMark(group, unix.FAN_MARK_ADD|flags, unix.FAN_OPEN, fd, name); err != nil {
 		return err
 	}
-	err = unix.FanotifyMark(group, unix.FAN_MARK_REMOVE|unix.FAN_MARK_IGNORED_MASK, unix.FAN_OPEN, fd, "")
+	err = unix.FanotifyMark(group, unix.FAN_MARK_REMOVE|flags, unix.FAN_OPEN, fd, name)
 	if err == unix.ENOENT {
 		return unix.EAGAIN
 	}

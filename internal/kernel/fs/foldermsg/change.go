@@ -112,8 +112,8 @@ const (
 	SetsRoom
 )
 
-// MostData bounds the Data of one Change.
-const MostData = 1 << 20
+// MostData bounds the Data of one Change, but for an Append. That has whole writes of guests, of up to MostAppended bytes each.
+const MostData, MostAppended = 1 << 20, 16 << 20
 
 // A Stake says what a server does if the host has come first to a name, and the change is not Awaited.
 type Stake uint8

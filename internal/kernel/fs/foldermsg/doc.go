@@ -38,7 +38,7 @@
 // sends the Start or the Attach of a job, and keeps a server attached until it has Done, which waits for one.
 //
 // Paths are relative to the folder's top, which is ".". The server resolves them beneath the top, and follows no link.
-// A Link from no Path is of a file that is held.
+// A Link from no Path is of a file that is held. A file that O_TMPFILE has made comes as a Create of a draft, its bytes, and a Rename.
 //
 // # What the chip knows
 //

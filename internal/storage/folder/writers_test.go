@@ -1,0 +1,78 @@
+package folder
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/hostfile/disktest"
+)
+
+// Linux merges the two opens into one event, and the file is not among those that were last used.
+func TestAStoreIsSeenHoweverTheOpensWereCounted(t *testing.T) {
+	for _, how := range []string{"fetched", "written"} {
+		t.Run(how, func(t *testing.T) {
+			g := serving(t, "printf ... >a")
+			g.list(".")
+			if target := g.fetched("a"); how == "written" {
+				g.succeed(writing(foldermsg.Write, target, 0, "j"))
+				ask[foldermsg.Synced](g, foldermsg.Sync{Through: g.number})
+			}
+			for n := range recentFiles {
+				create := g.creating("new"+strconv.Itoa(n), unix.S_IFREG|0o644)
+				g.succeed(create, writing(foldermsg.Write, following(create), 0, "x"))
+			}
+			w := g.share.server.watcher
+			w.mu.Lock() // so that nothing is taken from the queue in between
+			reader, err := os.Open(g.dir + "/a")
+			mapped := g.mapFile("a")
+			reader.Close()
+			w.mu.Unlock()
+			g.check(err)
+			g.news()
+			mapped[0] = 'h'
+			expect(t, "the news", g.news(), "a")
+		})
+	}
+}
+
+// The host's edit leaves the size and both times as they were, unless a second happens to end before it.
+func TestAnEditInTheSecondOfAJobsChangeIsSeen(t *testing.T) {
+	written := func(g *gateway, size int) foldermsg.Target {
+		create := g.creating("a", unix.S_IFREG|0o644)
+		g.succeed(create)
+		return g.after(writing(foldermsg.Write, following(create), 0, strings.Repeat("j", size)))
+	}
+	for name, change := range map[string]func(*gateway) foldermsg.Target{
+		"write":       func(g *gateway) foldermsg.Target { return written(g, 3) },
+		"large write": func(g *gateway) foldermsg.Target { return written(g, rereadMaxSize+1) },
+		"touch": func(g *gateway) foldermsg.Target {
+			g.host("printf ... >a")
+			for !hasRested(g.target("a").Seen.Version) {
+				g.news()
+			}
+			return g.after(touching(g.fetched("a")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGateway(t, ":")
+			g.dir = disktest.Coarse(t)
+			g.serve().list(".")
+			left := change(g)
+			g.news()
+			f, err := os.OpenFile(g.dir+"/a", os.O_WRONLY, 0)
+			g.check(err)
+			_, err = f.WriteString("h")
+			g.check(err)
+			g.check(f.Close())
+			g.check(unix.UtimesNano(g.dir+"/a", []unix.Timespec{{}, unix.NsecToTimespec(left.Seen.Version.Mtime)}))
+			expect(t, "the news", g.news(), "a")
+			expect(t, "the version is the same", g.told("a") == left.Seen.Version, false)
+			expect(t, "an overwrite is a conflict", g.change(writing(foldermsg.Write, left, 0, "J")).Problem != "", true)
+		})
+	}
+}
