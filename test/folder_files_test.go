@@ -207,3 +207,15 @@ func TestRunKeepsAllThatFitsOnItsDisk(t *testing.T) {
 		cat p/d*/f | sort -n | cmp - made; wc -l <made`)
 	expect(t, "the status, and the count of files", job.ends(0, "No space left"), "1\n16\n")
 }
+
+func TestADefaultACLTakesThePlaceOfAJobsUmask(t *testing.T) {
+	t.Parallel()
+	chip, host := t.TempDir(), t.TempDir()
+	if err := exec.Command("setfacl", "-d", "-m", "u::rwx,g::rwx,o::x", chip, host).Run(); err != nil {
+		t.Skip("setfacl: ", err)
+	}
+	const job = `umask 022; : >file; mkdir dir; mkfifo fifo; echo x >dir/run; chmod u+x dir/run; stat -c '%n %a' file dir fifo dir/run`
+	expect(t, "what the job sees", begin(t, runInImage(t, "--dir", chip, "sh", "-ec", job)).ends(0), onHost(t, host, job))
+	const list = `find . -mindepth 1 | LC_ALL=C sort | xargs getfacl -nE`
+	expect(t, "what the host has", onHost(t, chip, list), onHost(t, host, list))
+}

@@ -1,6 +1,10 @@
 package test
 
 import (
+	"cmp"
+	"encoding/json"
+	"os"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -38,4 +42,30 @@ func TestAJobSeesTheHostMendAFileThatWasRefused(t *testing.T) {
 	expect(t, "the file", sh.do("cat big"), "mended\n")
 	sh.exits(125)
 	expect(t, "the rescued version", rescued(t, &sh.stderr), counted(30000))
+}
+
+// The job's files stay open, so only a barrier brings their bytes at once. The disk has no room for the second.
+func TestJobsAndLogsDoNotRunAheadOfTheFolder(t *testing.T) {
+	t.Parallel()
+	m, dir := withSmallFolder(t)
+	run(t, m.client(t, false, "exec", "--detach", "--name", "build", "--dir", dir, "sh", "-c",
+		"exec 3>small 4>large; echo ready; until [ -e /tmp/go ]; do sleep 0.1; done; echo product >&3; seq 30000 >&4; echo made; until [ -e /tmp/end ]; do sleep 0.1; done"))
+	reader := begin(t, m.client(t, false, "logs", "-f", "build"))
+	reader.await("ready")
+	m.job(t, ": >/tmp/go").ends(0)
+	reader.await("made")
+	expect(t, "the product", string(must(os.ReadFile(dir+"/small"))(t)), "product\n")
+	m.job(t, ": >/tmp/end").ends(0)
+	var status *int
+	waitUntil(t, "the job's status", func() bool {
+		var jobs []listedJob
+		must(0, json.Unmarshal([]byte(run(t, m.client(t, false, "jobs", "--json"))), &jobs))(t)
+		for _, job := range jobs {
+			status = cmp.Or(job.Status, status)
+		}
+		return status != nil
+	})
+	expect(t, "the listed status", strconv.Itoa(*status), "125")
+	reader.ends(0)
+	begin(t, m.client(t, false, "attach", "build")).ends(125, "the job's version is")
 }

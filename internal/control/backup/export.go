@@ -229,7 +229,7 @@ func (e *Exporter) awaitJobsBut(ctx context.Context, passedOver func(message.Job
 		var awaited []string
 		for _, j := range jobs {
 			switch {
-			case j.State == message.Finished && (!j.Attached || e.Final || e.EndJobs):
+			case j.HasEnded() && (!j.Attached || e.Final || e.EndJobs):
 				continue
 			case e.EndJobs:
 				e.ended = append(e.ended, j.ID)
@@ -260,7 +260,7 @@ func (e *Exporter) HasNewJobs(ctx context.Context) bool {
 	defer cancel()
 	jobs, _ := e.Source.Jobs(ctx)
 	return e.found != nil && slices.ContainsFunc(jobs, func(j message.Job) bool {
-		return !e.found[j.ID] && (j.State != message.Finished || j.Attached) && !isProxy(j)
+		return !e.found[j.ID] && (!j.HasEnded() || j.Attached) && !isProxy(j)
 	})
 }
 

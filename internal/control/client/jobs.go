@@ -40,7 +40,7 @@ func ListJobs(ctx context.Context, c *chip.Chip, question message.ListJobs) (job
 	}
 	for i := range jobs {
 		j := &jobs[i]
-		if w, waits := waiters[j.ID]; waits && (j.State == message.Running || j.WaitsFor == w.For) {
+		if w, waits := waiters[j.ID]; waits && !j.Unsettled && (j.State == message.Running || j.WaitsFor == w.For) {
 			j.State, j.WaitsFor, j.Place = message.Queued, w.For, w.Place
 		}
 	}
@@ -77,7 +77,7 @@ func KillAll(ctx context.Context, c *chip.Chip, discard bool) error {
 	jobs, unlisted := ListJobs(ctx, c, message.ListJobs{Partial: true})
 	user := c.User()
 	jobs = slices.DeleteFunc(jobs, func(j message.Job) bool {
-		return j.State == message.Finished && !discard || user != "" && j.Owner != user
+		return j.HasEnded() && !discard || user != "" && j.Owner != user
 	})
 	return errors.Join(unlisted, parallel.Each(len(jobs), KillsAtOnce, func(i int) error {
 		l, _, err := question[message.Killed](ctx, c, jobs[i].ID, message.Kill{Job: jobs[i].ID, Discard: discard, IfThere: true})

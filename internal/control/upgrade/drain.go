@@ -73,7 +73,7 @@ func (h *host) hasLateJob(ctx context.Context) bool {
 		return false
 	}
 	jobs, _ := h.copy.Jobs(ctx) // the export says what is wrong with a copy that does not answer
-	return slices.ContainsFunc(jobs, func(j message.Job) bool { return j.State != message.Finished })
+	return slices.ContainsFunc(jobs, func(j message.Job) bool { return !j.HasEnded() })
 }
 
 // resumeOld returns when the old chip is ready again.

@@ -12,8 +12,8 @@ import (
 
 func init() { codec.Register(noteBlocked{}) }
 
-// blockedAfter is how long a server must have been away or silent before a job counts as blocked. One that was killed is back by then.
-const blockedAfter = 2 * node.Second
+// BlockedAfter is how long a server must have been away or silent before a job counts as blocked. One that was killed is back by then.
+const BlockedAfter = 2 * node.Second
 
 // awaitServer is for a call that has met errAbsent, and can start again. It returns ErrWait, unless there is no server and the task
 // has been interrupted, or the volume is Offline.
@@ -42,8 +42,8 @@ func (f *folder) blockFrom(t *node.Task, mount uint32, since int64) {
 	anchor, isMounted := f.anchors[mount]
 	switch {
 	case !isMounted || slices.Contains(f.blocked, mount):
-	case t.Node.Now() < since+blockedAfter:
-		_ = t.WakeAt(since + blockedAfter)
+	case t.Node.Now() < since+BlockedAfter:
+		_ = t.WakeAt(since + BlockedAfter)
 	default:
 		f.blocked = append(f.blocked, mount)
 		t.Node.Tell(anchor, noteBlocked{mount, true})

@@ -236,6 +236,9 @@ func (g *gateway) isEvictable(n *node.Node, name node.Name) bool {
 	if in == nil || !file.isTheHosts() || file.directory != nil || file.links != 1 || len(file.names) != 1 || file.overlooked || g.unanswered(file.lastChange) {
 		return false
 	}
+	if in.live.filler != 0 || in.Extended && slices.ContainsFunc(in.xattrs.list, func(x Xattr) bool { return !isUserXattr(x) }) { // the host has neither
+		return false
+	}
 	return in.object == nil && !in.isOpen() && !in.line.Busy() && in.owners == nil && in.UID == cred.NoID && in.GID == cred.NoID &&
 		in.live.fetching == 0 && !in.hasPrinters() && writerPart.Of(n).dirty[name] == nil && !isWatched(n, name)
 }

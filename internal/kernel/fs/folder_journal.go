@@ -288,6 +288,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	j.changes.Get(result.Number).left = [...]foldermsg.State{result.File, result.To}
 	if len(j.awaiting) > 0 && j.awaiting[0].number == result.Number {
 		j.awaiting[0].done, j.awaiting[0].errno, j.awaiting[0].mirrored = true, result.Errno, result.Mirrored
+		j.awaiting[0].madeMode = result.Mode
 		j.awaiting = slices.Delete(j.awaiting, 0, 1)
 	}
 	g.clock++

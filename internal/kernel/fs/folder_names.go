@@ -13,7 +13,9 @@ import (
 // A change of a name in a live folder is written through: the call holds its claims until the host has made the change, and only
 // then makes it on the chip. So O_EXCL, mkdir and rename are atomic among the host's programs too, and the host's errors are the call's.
 
-func init() { codec.Register((*nameChange)(nil), (*makeAtGateway)(nil), madeAtGateway{}) }
+func init() {
+	codec.Register((*nameChange)(nil), (*makeAtGateway)(nil), madeAtGateway{}, takeMadeMode{})
+}
 
 // A hostPart is a nameChange or a firstLink.
 type hostPart interface{ step(*node.Task) error }
@@ -26,6 +28,7 @@ type nameChange struct {
 	names   [2]hostName
 	entries [2]Entry
 	mode    uint32
+	masked  uint32
 	mtime   int64
 	// flags are those of the open that makes a file, or 0.
 	flags     uint32
@@ -39,7 +42,8 @@ type nameChange struct {
 	number        uint64
 	done, settled bool
 	errno         abi.Errno
-	// mirrored is as in the Result, and check the question that it leads to.
+	// madeMode and mirrored are as in the Result, and check is the question that the latter leads to.
+	madeMode uint32
 	mirrored bool
 	check    *question
 }
@@ -130,7 +134,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		return g.awaitServer(t, f, &c.volume)
 	}
 	entry := &change{
-		message: foldermsg.Change{Op: c.op, Mode: c.mode | moved.Type, Mtime: c.mtime, LinkTarget: moved.Target},
+		message: foldermsg.Change{Op: c.op, Mode: c.mode | moved.Type, Masked: c.masked, Mtime: c.mtime, LinkTarget: moved.Target},
 		mount:   c.volume.Mount, files: [...]node.Name{moved.Inode, c.entries[1].Inode}, names: c.names,
 	}
 	for i, target := range entry.targets() {
@@ -250,6 +254,10 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 	switch c.op {
 	case foldermsg.Create:
 		g.link(moved.Inode, from)
+		if file := g.files.Get(moved.Inode); c.madeMode != 0 {
+			file.mode = file.mode&^0o777 | c.madeMode&0o777
+			c.links.Ask(t, moved.Inode.Home, &update{File: Ref{c.volume, moved.Inode}, Edit: takeMadeMode{c.volume, c.madeMode}})
+		}
 		// Its open may have been told before it had a record. The server holds it even if no open has made it.
 		if f.held[moved.Inode] > 0 || moved.Type == abi.S_IFREG && c.flags == 0 {
 			f.hold(t.Node, []node.Name{moved.Inode})
@@ -271,6 +279,18 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 		g.move(moved.Inode, from, to)
 		g.move(old.Inode, to, from)
 	}
+}
+
+// takeMadeMode is the Edit that gives a new file the rights that a default ACL has given it on the host.
+type takeMadeMode struct {
+	Volume Volume
+	Mode   uint32
+}
+
+func (e takeMadeMode) apply(_ *node.Task, in *inode) (any, error) {
+	in.Mode = in.Mode&^0o777 | e.Mode&0o777
+	in.Denied, in.live.filler = e.Volume.deniedBy(in.Mode), e.Volume.fillerOf(in.Mode)
+	return nil, nil
 }
 
 func (g *gateway) link(name node.Name, at hostName) {
@@ -321,7 +341,7 @@ func (r *addName) writeThrough(t *node.Task) error {
 	case r.From != nil:
 		r.host = &nameChange{op: foldermsg.Link, volume: v, names: [...]hostName{r.From.hostName(), r.At.hostName()}, entries: [2]Entry{r.Entry}}
 	case r.New:
-		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, mtime: r.Mtime, flags: r.OpenFlags}
+		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, masked: r.Masked, mtime: r.Mtime, flags: r.OpenFlags}
 	default:
 		r.host = newFirstLink(t.Node, r.At, r.Entry)
 	}

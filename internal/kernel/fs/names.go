@@ -30,10 +30,11 @@ type addName struct {
 	Temporary bool
 	// Returned is the sender's last loan from this shard, until the first step ends it.
 	Returned *borrowed
-	// In a live folder, a New file has Mode and Mtime and its home would Enrol, and a link is From a name that the sender holds.
+	// In a live folder, a New file has Mode, Masked and Mtime and its home would Enrol, and a link is From a name that the sender holds.
 	// OpenFlags are as in a NewFile.
 	OpenFlags uint32
 	Mode      uint32
+	Masked    uint32
 	Mtime     int64
 	Enrol     *enrol
 	From      *place

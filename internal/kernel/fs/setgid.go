@@ -105,6 +105,7 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 			if v := at.Dir.Volume; v.Kind == Live {
 				in := s.inodes.Look(e.Inode)
 				add.OpenFlags, add.Mode, add.Mtime, add.Enrol = file.OpenFlags, in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
+				add.Masked = file.Mode &^ in.Mode & 0o777
 				writerPart.Of(t.Node).naming++
 			}
 			return add

@@ -115,10 +115,18 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 	if j.root != nil {
 		d.Family = familyOf(j.root.Job)
 	}
+	if j.stage > draining {
+		d.Unsettled, until = j.unsettled, j.exitTime
+	}
 	switch {
+	case d.Unsettled:
+		if n.Now() >= j.exitTime+fs.BlockedAfter {
+			d.State, d.WaitsFor = message.Blocked, message.ForFolder
+		}
+	case j.stage > draining && (len(j.problems) > 0 || j.lostLocks):
+		d.State, d.Status = message.Finished, new(int(message.Failure))
 	case j.stage > draining:
-		status := j.exited.Status()
-		d.State, d.Status, until = message.Finished, &status, j.exitTime
+		d.State, d.Status = message.Finished, new(j.exited.Status())
 	case j.reservation.Waits():
 		d.State, d.WaitsFor = message.Queued, message.ForMemory
 	case fs.AwaitsFolder(n, j.folders):

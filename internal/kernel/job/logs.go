@@ -20,6 +20,11 @@ type follower struct {
 	until   [message.Streams]int64
 	credit  int
 
+	// shown is how much of each stream may be sent, since the host has the changes that came before it. gate does that for showing.
+	shown, showing [message.Streams]int64
+	gate           node.Round
+	gatePatience   grace
+
 	gone, toldBlocked, toldOfServer bool
 	// These bring the job's last changes to the host, before the follower says that it has ended.
 	show, save    node.Round
@@ -72,7 +77,7 @@ func (f *follower) step(t *node.Task) error {
 		return f.settle(t)
 	case f.gone:
 		return nil
-	case !f.send(t.Node):
+	case !f.sendShown(t):
 		return node.ErrWait
 	case f.follows && j.stage <= draining:
 		if j.isBlocked(t.Node) && !f.toldBlocked {
@@ -107,7 +112,50 @@ func (f *follower) settle(t *node.Task) error {
 	return err
 }
 
-// send gives what there is credit for, oldest first, and reports whether that was all.
+// sendShown sends what the folders are not behind, and reports whether that was all.
+func (f *follower) sendShown(t *node.Task) bool {
+	for tr := f.job.streams.transcript; f.send(t.Node); {
+		if f.gate.Len() == 0 {
+			if f.showing = f.until; f.follows {
+				f.showing = tr.ends()
+			}
+			if f.showing == f.shown {
+				return true
+			}
+		}
+		if f.awaitFolders(t) != nil {
+			return false
+		}
+		f.shown, f.gate, f.gatePatience = f.showing, node.Round{}, grace{}
+	}
+	return false
+}
+
+// awaitFolders waits as settle does. A reader who does not follow is told that the folders are out of reach, and gets the output all the same.
+func (f *follower) awaitFolders(t *node.Task) error {
+	n, j := t.Node, f.job
+	if j.discarded || j.stage > draining && !j.unsettled {
+		return nil
+	} else if _, err := fs.SyncVisited(t, &f.gate, j.folders); err == nil {
+		return nil
+	} else if f.gatePatience.begin(t); !fs.WatchAwaited(t, j.folders) && n.Now() < f.gatePatience.endsAt {
+		return t.WakeAt(f.gatePatience.endsAt)
+	}
+	told := &f.toldOfServer
+	if j.unsettled {
+		told = &f.toldOfFolders
+	}
+	if !*told {
+		*told = true
+		n.TellClient(f.peer, message.LogBlocked{Folders: j.unsettled, Server: !j.unsettled})
+	}
+	if f.follows {
+		return node.ErrWait
+	}
+	return nil
+}
+
+// send gives what has been shown and there is credit for, oldest first, and reports whether that was all.
 func (f *follower) send(n *node.Node) bool {
 	for tr := f.job.streams.transcript; ; {
 		var oldest *chunk
@@ -117,7 +165,7 @@ func (f *follower) send(n *node.Node) bool {
 			if at.offset = max(at.offset, log.start); f.follows {
 				f.until[stream] = log.end
 			}
-			if at.offset >= f.until[stream] {
+			if at.offset >= f.shown[stream] {
 				continue
 			}
 			if c := log.seek(at); oldest == nil || c.order < oldest.order {
@@ -128,7 +176,7 @@ func (f *follower) send(n *node.Node) bool {
 			return oldest == nil
 		}
 		at := &f.cursors[which]
-		data := oldest.bytes[at.offset-oldest.offset : min(oldest.end(), f.until[which])-oldest.offset]
+		data := oldest.bytes[at.offset-oldest.offset : min(oldest.end(), f.shown[which])-oldest.offset]
 		n.TellClient(f.peer, message.Data{Stream: which, Offset: at.offset, Bytes: data, Edit: oldest.edit})
 		at.offset, f.credit = at.offset+int64(len(data)), f.credit-len(data)
 	}

@@ -273,17 +273,19 @@ func (a *attempt) setXattrs(call caller, f file) error {
 
 // dress gives a new file its mode, which this process's umask may have cut, and its time. A file system that keeps neither
 // still gets the file, so it cannot fail. Under a default ACL Linux applies no umask, and a chmod would widen what that allows.
-func (a *attempt) dress(dir, f file) {
+func (a *attempt) dress(f file, underACL bool) {
 	perm := a.permitted(f.status, a.Mode) | f.mode&unix.S_ISGID
-	if !f.isSymlink() && perm != f.perm() {
-		_, err := unix.Getxattr(pathOf(dir.fd), defaultACL, nil)
-		if err == unix.ENODATA || err == unix.EOPNOTSUPP {
-			_ = f.chmod(perm)
-		}
+	if !f.isSymlink() && perm != f.perm() && !underACL {
+		_ = f.chmod(perm)
 	}
 	if !a.isDatedElsewhere(f.status) {
 		_ = a.setTimes(f, foldermsg.SetsMtime)
 	}
+}
+
+func hasDefaultACL(dir file) bool {
+	size, err := retryFor(func() (int, error) { return unix.Getxattr(pathOf(dir.fd), defaultACL, nil) })
+	return err == nil && size > 0
 }
 
 // inheritAccess comes before a rename. A job sees no owner, group or ACL of the host's, so a tool such as `sed -i` cannot give

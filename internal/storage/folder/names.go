@@ -199,8 +199,12 @@ func (a *attempt) create(p place) error {
 	var f file
 	defer func() { a.made.Close() }()
 	marked := there && a.winnerOf(p.found) == jobWon && a.earlier.Marked
+	inherits := kind != unix.S_IFLNK && hasDefaultACL(p.dir)
 	if !there {
 		mode := a.Mode &^ setID
+		if inherits {
+			mode |= a.Masked
+		}
 		if marked = a.canMark(p.dir); marked {
 			mode |= mark
 		}
@@ -234,13 +238,15 @@ func (a *attempt) create(p place) error {
 	// A program on the host may have written the new file already.
 	empty := !f.isRegular() || f.size() == 0
 	if empty && (!there || a.winnerOf(p.found) != hostWon) {
-		a.dress(p.dir, f)
+		a.dress(f, inherits)
 	}
 	now, err := a.systems.stat(f.fd, "")
 	if err != nil {
 		return err
 	}
-	a.result.Generation = a.generationOf(p, now)
+	if a.result.Generation = a.generationOf(p, now); inherits {
+		a.result.Mode = now.mode
+	}
 	a.leave(a.nameOf(p), now, !now.isRegular() || now.size() == 0, now.mode == a.Mode)
 	a.dirty.add(f)
 	if f.isRegular() {

@@ -54,7 +54,7 @@ type Op uint8
 
 // The changes of names.
 const (
-	// Create makes File, of any type but a device, with Mode, Mtime and, for a symbolic link, LinkTarget. No umask applies.
+	// Create makes File, of any type but a device, with Mode, Mtime and, for a symbolic link, LinkTarget. No umask of the server's applies.
 	// File.Handle is that of the new file.
 	Create Op = iota
 	// Link gives File the name To.
@@ -160,9 +160,11 @@ type Change struct {
 	// Saved is by how many bytes Pack has shortened Data. It is 0 in a Backlog.
 	Saved int
 	// Stored says that a Write is of whole pages that a mapping has changed, so that some of its Data may be as it was before.
-	Stored       bool
-	Sets         Attributes
-	Mode         uint32
+	Stored bool
+	Sets   Attributes
+	Mode   uint32
+	// Masked are the bits that the job's umask has taken from the Mode of a Create. Under a default ACL, Linux takes none.
+	Masked       uint32
 	Atime, Mtime int64
 	Far          abi.FarTimes
 	// Ctime is when the job had made a SetAttributes, or 0.
@@ -188,6 +190,8 @@ type Result struct {
 	File, To State
 	// Generation is that of the file which a Create has made.
 	Generation Generation
+	// Mode is that of the file which a Create has made under a default ACL, or 0.
+	Mode uint32
 	// Dirs are the versions in which a change of names has left the directories of File and To.
 	Dirs [2]Version
 	// DirMtimes are their times, by the chip's clock, or 0.

@@ -190,9 +190,14 @@ type Job struct {
 	// WaitsFor and Place are those of its Waiter, if it is Queued.
 	WaitsFor string `json:"waits_for,omitempty"`
 	Place    int    `json:"place,omitempty"`
+	// Unsettled says that its processes have ended, and that its folders have yet to confirm its changes. It has no Status until then.
+	Unsettled bool `json:"unsettled,omitempty"`
 	// Family is that of its processes.
 	Family Family `json:"-"`
 }
+
+// HasEnded reports whether the job needs no more of the chip than that it keeps its results and its changes.
+func (j Job) HasEnded() bool { return j.State == Finished || j.Unsettled }
 
 // A Family is the kernels' own name for a job.
 type Family struct {
