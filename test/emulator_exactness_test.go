@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -98,4 +99,40 @@ func TestTheEmulatorAsAnInterpreterOfBinfmt(t *testing.T) {
 				"${rule%:*:*}:$P/$Q:`+flags+`" 3<&-; echo $?`)
 		expect(t, "with the flags "+flags+", what it printed", got, argv0+"\nEBADF\n7\n")
 	}
+}
+
+func TestAStandInSeesTheHostsFiles(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for name, script := range map[string]string{
+		"at the image's paths":       `sh 'cksum /bin/sh /usr/bin/ls /usr/lib/os-release; cksum </usr/bin/cat; stat -c %s /usr/bin/env'`,
+		"that the host lacks":        `sh 'for f in /usr/lib/riscv64-linux-gnu/libc.so.6 /usr/lib/ld-linux-riscv64-lp64d.so.1; do test -e $f; echo $?; done'`,
+		"and none of its libraries":  `mkdir lib; cp $SYSROOT/lib/libm.so.6 lib/libc.so.6; for dir in lib $PWD/lib; do LD_LIBRARY_PATH=$dir sh 'echo $LD_LIBRARY_PATH | cat'; done`,
+		"and awk is the host's kind": `sh 'awk -W version 2>&1 | head -c 4'`,
+	} {
+		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, `sh() { $Q $P/static system "$1"; }; `+script) })
+	}
+	t.Run("with no image", func(t *testing.T) {
+		asUnderQemu(t, nil, `export ROOKERY_HOME=$PWD/store; $Q $P/static exec echo -n abc; $Q $P/static exec id -un`)
+	})
+}
+
+func TestEmulatedCommandsHavePIDsOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	printed := emulate(t, nil, "rookery-riscv64", `export ROOKERY_HOME=$PWD/store; for i in 1 2 3; do $Q $P/static pid; done; cat /proc/sys/kernel/pid_max`)
+	var a, b, c, hosts int
+	if _, err := fmt.Sscan(printed, &a, &b, &c, &hosts); err != nil || a == b || b == c || a == c || min(a, b, c) < hosts {
+		t.Errorf("three commands' pids, and the host's bound, are %q", printed)
+	}
+}
+
+func TestTheEmulatorInAContainer(t *testing.T) {
+	t.Parallel()
+	asUnderQemu(t, upWith(t, rookery(t), "--kernels", "3"), `H=`+native(t)+`; echo abcdef >f
+		$H contain exec $Q $P/static byte 3 byte 4 byte 5 byte 0 byte 3 <f 3<f 4<f 5<&3`)
+}
+
+func TestAnInheritedFileNeedsNoRightToOpenIt(t *testing.T) {
+	t.Parallel()
+	asUnderQemu(t, upWith(t, rookery(t), "--kernels", "3"), `f=$(mktemp -p /dev/shm); $Q $P/static print 3 word read 4 3>$f 4</proc/version; cat $f; rm $f`)
 }

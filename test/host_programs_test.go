@@ -22,15 +22,16 @@ func TestAGuestStartsTheHostsProgramsAsUnderQemu(t *testing.T) {
 	t.Parallel()
 	chip, host := up(t, 3), native(t)
 	for name, script := range map[string]string{
-		"its surroundings": `mkdir d; sh 'cd d; umask 027; A=b $H cwd env A write f x mode f ids; $H cwd exit 7'`,
-		"its signal":       `sh 'exec $H raise 10'; sh 'exec $H raise 15'`,
-		"a script":         `printf '#!%s argv0\n' $H >script; chmod +x script; sh ./script | sed "s,$H,H,"`,
-		"files in turn":    `sh 'for i in 1 2 3 4 5; do echo $i >a; $H cat a write b x$i; cat b; $H remove b; ls; done'`,
-		"outputs":          `sh 'echo one; $H print 1 two print 2 three; echo four; { echo a; $H print 1 b print 2 c; echo d; } >f 2>&1; $H print 1 e >>f; cat f'`,
-		"a long pipeline":  `sh 'seq 200000 | $H read 0 | $H read 0 | cksum; seq 200000 >f; $H read 0 <f >g; cmp f g'`,
-		"a reader leaves":  `sh '{ $H cat /dev/zero; echo $? >status; } | head -c 5 | wc -c; cat status'`,
-		"unread input":     `seq 3 >f; sh 'loop() { while read n; do $H print 1 $n; done; }; loop <f; cat f | loop; seq 50000 | { $H exit 0; wc -l; }'`,
-		"the job's stdin":  `seq 3 >f; seq 3 | { sh '$H exit 0'; sh '$H read 0'; }; { sh '$H exit 0'; sh '$H read 0'; cat; } <f`,
+		"its surroundings":  `mkdir d; sh 'cd d; umask 027; A=b $H cwd env A write f x mode f ids; $H cwd exit 7'`,
+		"no new privileges": `$Q $P/static no-new-privs exec $H new-privs?`,
+		"its signal":        `sh 'exec $H raise 10'; sh 'exec $H raise 15'`,
+		"a script":          `printf '#!%s argv0\n' $H >script; chmod +x script; sh ./script | sed "s,$H,H,"`,
+		"files in turn":     `sh 'for i in 1 2 3 4 5; do echo $i >a; $H cat a write b x$i; cat b; $H remove b; ls; done'`,
+		"outputs":           `sh 'echo one; $H print 1 two print 2 three; echo four; { echo a; $H print 1 b print 2 c; echo d; } >f 2>&1; $H print 1 e >>f; cat f'`,
+		"a long pipeline":   `sh 'seq 200000 | $H read 0 | $H read 0 | cksum; seq 200000 >f; $H read 0 <f >g; cmp f g'`,
+		"a reader leaves":   `sh '{ $H cat /dev/zero; echo $? >status; } | head -c 5 | wc -c; cat status'`,
+		"unread input":      `seq 3 >f; sh 'loop() { while read n; do $H print 1 $n; done; }; loop <f; cat f | loop; seq 50000 | { $H exit 0; wc -l; }'`,
+		"the job's stdin":   `seq 3 >f; seq 3 | { sh '$H exit 0'; sh '$H read 0'; }; { sh '$H exit 0'; sh '$H read 0'; cat; } <f`,
 		"higher and closed": `sh '$H print 5 five print 0 no read 4 5>&1 <&- 4<<END
 four
 END'; sh '$H print 3 three; $H print 3 no 3>&-' 3> >(sed s/^/host:/ >f); wait $!; cat f`,
@@ -73,6 +74,15 @@ func TestOnlyAnUnconfinedGuestOfTheEmulatorStartsTheHostsPrograms(t *testing.T) 
 		if got := emulate(t, chip, "rookery-riscv64", "H="+host+"; "+script+"; ls made; :"); !strings.Contains(got, want) || !strings.Contains(got, "No such file") {
 			t.Errorf("%s\nprinted %q, and not %q", script, got, want)
 		}
+	}
+}
+
+func TestAHostsProgramRegainsNoCapability(t *testing.T) {
+	t.Parallel()
+	need.Root(t, "only root has a capability to drop")
+	got := emulate(t, upWith(t, rookery(t), "--kernels", "3"), "rookery-riscv64", `$Q $P/static drop 1 exec `+native(t)+` exit 0; echo $?`)
+	if !strings.Contains(got, "other ids, groups or capabilities") || !strings.HasSuffix(got, "\n98\n") {
+		t.Errorf("it printed %q", got)
 	}
 }
 

@@ -3,12 +3,17 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -31,6 +36,22 @@ static void show_signal(int signal) {
 
 static void tell_caught(int signal) { dprintf(1, "caught %d\n", signal); }
 
+// contain refuses what a container does, on a Linux that has no F_DUPFD_QUERY.
+static void contain(void) {
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_kcmp, 4, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_unshare, 3, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_fcntl, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 24),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, 1027, 0, 1),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EPERM),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+    };
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    tell(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){sizeof rules / sizeof *rules, rules}));
+}
+
 int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IONBF, 0);
     for (char **next = argv + 1, *word; (word = *next++);) {
@@ -42,6 +63,15 @@ int main(int argc, char **argv) {
         if (IS("argv0")) puts(argv[0]);
         else if (IS("cwd")) puts(getcwd(NULL, 0));
         else if (IS("ids")) printf("%d %d\n", getuid(), getgid());
+        else if (IS("pid")) printf("%d\n", getpid());
+        else if (IS("exec")) tell(execvp(*next, next)), exit(98);
+        else if (IS("contain")) contain();
+        else if (IS("no-new-privs")) prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+        else if (IS("new-privs?")) printf("%d\n", !prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0));
+        else if (IS("drop")) tell(prctl(PR_CAPBSET_DROP, atoi(*next++), 0, 0, 0));
+        else if (IS("lock")) tell(flock(atoi(*next++), LOCK_EX | LOCK_NB)) ?: puts("locked");
+        else if (IS("seek")) printf("%d\n", tell(lseek(atoi(next[0]), atoi(next[1]), SEEK_CUR))), next += 2;
+        else if (IS("byte")) putchar(read(atoi(*next++), &names, 1) == 1 ? names.sysname[0] : '.');
         else if (IS("env")) puts(getenv(*next++) ?: "unset");
         else if (IS("real")) puts(realpath(*next++, NULL) ?: strerrorname_np(errno));
         else if (IS("cat")) copy(tell(open(*next++, O_RDONLY)));

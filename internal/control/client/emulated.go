@@ -26,7 +26,7 @@ func (s *session) prepareEmulated(ctx context.Context) (err error) {
 	s.start.Emulated, s.start.Env, s.start.Jostle = new(*s.job.Emulated), s.job.Env, true
 	s.descriptors = sharedDescriptors(s.job.Emulated.Descriptors)
 	s.start.Emulated.HostMachine = uint16(map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64}[runtime.GOARCH])
-	s.start.Emulated.Native = isForRISCV("/bin/sh")
+	s.start.Emulated.HostPID, s.start.Emulated.OwnTools = int32(os.Getpid()), s.chip.ImageName == "" || isForRISCV("/bin/sh")
 	if s.start.Emulated.CPU == 0 {
 		s.start.Emulated.CPU = s.chip.EmulatorsCPU()
 	}
@@ -98,7 +98,7 @@ func Inherited() (all []message.Descriptor) {
 		flags         int
 		offset        int64
 	}
-	first := map[description]int{}
+	alike := map[description][]int{}
 	for _, fd := range numbers {
 		var open, named unix.Stat_t
 		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
@@ -107,22 +107,25 @@ func Inherited() (all []message.Descriptor) {
 		}
 		offset, _ := unix.Seek(fd, 0, io.SeekCurrent)
 		this := description{open.Dev, open.Ino, flags, max(offset, 0)}
-		if of, seen := first[this]; seen && fd > 2 && isSameDescription(of, fd) {
-			all = append(all, message.Descriptor{Number: fd, Of: of})
+		kind := open.Mode & unix.S_IFMT
+		if i := slices.IndexFunc(alike[this], func(of int) bool { return fd > 2 && isSameDescription(of, fd, kind) }); i >= 0 {
+			all = append(all, message.Descriptor{Number: fd, Of: alike[this][i]})
 			continue
 		}
-		if first[this] = fd; fd <= 2 {
+		if alike[this] = append(alike[this], fd); fd <= 2 {
 			continue
 		}
 		path, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))
-		kind := open.Mode & unix.S_IFMT
-		if (kind == unix.S_IFREG || kind == unix.S_IFDIR || path == os.DevNull) && unix.Stat(path, &named) == nil && named.Ino == open.Ino {
+		d := message.Descriptor{Number: fd, Flags: uint32(flags), Offset: this.offset}
+		if d.Shared = kind == unix.S_IFREG && flags&unix.O_PATH == 0 && filepath.IsAbs(path); d.Shared { // a namespace and its like may call themselves regular
+			d.Nameless = &message.InputFile{FileName: message.FileName{Path: path, Device: open.Dev, Inode: open.Ino}, Permissions: open.Mode & 0o777}
+		}
+		if (kind == unix.S_IFREG && !isChipsOwn(path) || kind == unix.S_IFDIR || path == os.DevNull) && unix.Stat(path, &named) == nil && named.Ino == open.Ino {
 			const passedOn = unix.O_ACCMODE | unix.O_APPEND | unix.O_SYNC | unix.O_PATH
-			shared := kind == unix.S_IFREG && flags&unix.O_PATH == 0
-			all = append(all, message.Descriptor{Number: fd, Path: path, Flags: uint32(flags & passedOn), Shared: shared, Offset: this.offset})
-		} else if kind == unix.S_IFREG && flags&unix.O_PATH == 0 && filepath.IsAbs(path) { // a namespace and its like may call themselves regular
-			file := &message.InputFile{FileName: message.FileName{Path: path, Device: open.Dev, Inode: open.Ino}, Permissions: open.Mode & 0o777}
-			all = append(all, message.Descriptor{Number: fd, Flags: uint32(flags), Shared: true, Offset: this.offset, Nameless: file})
+			d.Path, d.Flags = path, d.Flags&passedOn
+		}
+		if d.Shared || d.Path != "" {
+			all = append(all, d)
 		} else if kind != unix.S_IFDIR && flags&unix.O_PATH == 0 {
 			pipe := &message.Pipe{PipeID: message.PipeID{Device: open.Dev, Inode: open.Ino}, Events: pollEvents(fd, pipeEvents, 0)}
 			all = append(all, message.Descriptor{Number: fd, Flags: uint32(flags), Pipe: pipe})
@@ -131,11 +134,31 @@ func Inherited() (all []message.Descriptor) {
 	return all
 }
 
-func isSameDescription(a, b int) bool { return sharesDescription(a, os.Getpid(), b) }
+// isChipsOwn reports whether the job would find another file at a path of the host's.
+func isChipsOwn(path string) bool {
+	return slices.ContainsFunc([]string{"/dev", "/proc", "/sys"}, func(dir string) bool { return hostfile.Within(path, dir) })
+}
+
+// isSameDescription is for two descriptors of one kind that look alike. Where Linux will not tell, it says yes only of a pipe or a socket,
+// which has no offset. To take one for two costs little, since the job's calls on each are made on the host's own.
+func isSameDescription(a, b int, kind uint32) bool {
+	const queryDuplicate = 1027 // F_DUPFD_QUERY
+	if same, err := unix.FcntlInt(uintptr(a), queryDuplicate, b); err == nil {
+		return same == 1
+	} else if same, known := compareDescriptions(a, os.Getpid(), b); known {
+		return same
+	}
+	return kind == unix.S_IFIFO || kind == unix.S_IFSOCK
+}
 
 // sharesDescription is for a descriptor of this process and one of any that look alike. It says yes where Linux will not tell.
 func sharesDescription(own, pid, theirs int) bool {
+	same, known := compareDescriptions(own, pid, theirs)
+	return same || !known
+}
+
+func compareDescriptions(own, pid, theirs int) (same, known bool) {
 	const compareFiles = 0
 	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(os.Getpid()), uintptr(pid), compareFiles, uintptr(own), uintptr(theirs), 0)
-	return errno != 0 || order == 0
+	return errno == 0 && order == 0, errno == 0
 }

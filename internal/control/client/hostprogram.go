@@ -235,6 +235,12 @@ func (p *hostProgram) run(program *message.HostProgram, files []uintptr, started
 		started <- unix.ENOENT
 		return
 	}
+	if program.NoNewPrivileges {
+		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+			started <- err
+			return
+		}
+	}
 	// In a group of its own, it gets the keyboard's signals only by way of the job.
 	attributes := &syscall.ProcAttr{Dir: program.Dir, Env: program.Env, Files: files, Sys: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}}
 	var err error

@@ -14,26 +14,36 @@ import (
 // libraries are of no use to it, so an absolute path may lead to one of two other places:
 //
 //   - A program of the host's finds a file in its sysroot first, in the calls for which qemu's -L has it so.
-//   - A program of the image finds the image's files first, under /usr and its like. So does whoever starts a shell or a standard
-//     utility. Any other program is the image's only if the host has none at its path.
+//   - Whoever starts a shell or a standard utility gets the image's. That stands in for the host's, and so sees the host's files.
+//     Only its dynamic linker sees the image's, and no others.
+//   - Any other program is the image's only if the host has none at its path. It finds the image's files first, under /usr and its like.
 //
 // A directory is the host's if the host has it, so that what is made there, or found from there, is the host's too.
 
 // A hostRoot is the part of a table that says so.
 type hostRoot struct {
 	sysroot string
-	// native says that the host's own tools are for riscv64, as in a chroot, so that none needs a stand-in.
-	native bool
-	// ofImage says that the process runs a program of the image.
+	// ownTools says that no tool of the host's has a stand-in.
+	ownTools bool
+	// ofImage says that the process runs a program of the image, and standIn is set if that is in the place of one of the host's.
 	ofImage bool
+	standIn *StandIn
 	// toRun says that the path is that of a program.
 	toRun bool
 }
 
+// A StandIn tells how the calls that load such a program's libraries are told from those that do its work.
+type StandIn struct {
+	// Linker and LinkerEnd bound the code of its dynamic linker.
+	Linker, LinkerEnd uint64
+	// ByName is set in their place if the linker is the C library too, as musl's is. A library is then known by its name.
+	ByName bool
+}
+
 // MountHostRoot gives a job a live folder for its root. sysroot is an absolute path in that, or empty.
-func MountHostRoot(n *node.Node, ctx Context, folder Volume, sysroot string, native bool) Context {
+func MountHostRoot(n *node.Node, ctx Context, folder Volume, sysroot string, ownTools bool) Context {
 	root := folder.root()
-	table := &Mounts{Root: root, host: &hostRoot{sysroot: sysroot, native: native}}
+	table := &Mounts{Root: root, host: &hostRoot{sysroot: sysroot, ownTools: ownTools}}
 	for _, name := range []string{"dev", "proc", "sys"} {
 		if mount, exists := part.Of(n).mounted(n, &ctx, Ref{}, name); exists {
 			table.List = append(table.List, Mount{Dir: root, Name: name, Top: mount.Ref})
@@ -59,15 +69,34 @@ func (c Context) ToRun(n *node.Node, program string) Context {
 	if !c.HasHostRoot() {
 		return c
 	}
-	return c.with(&hostRoot{ofImage: !c.Mounts.host.native && IsStandardTool(program) && c.ImageTool(n, program) != "", toRun: true})
+	return c.with(&hostRoot{ofImage: IsStandardTool(program) && c.ImageTool(n, program) != "", toRun: true})
 }
 
-// Running returns the view of a process that runs a program.
-func (c Context) Running(program Node) Context {
+// Running returns the view of a process that runs a program. standIn may be nil.
+func (c Context) Running(program Node, standIn *StandIn) Context {
 	if !c.HasHostRoot() {
 		return c
 	}
-	return c.with(&hostRoot{sysroot: c.Mounts.host.sysroot, native: c.Mounts.host.native, ofImage: program.Type != 0 && program.Volume.Kind == Image})
+	return c.with(&hostRoot{sysroot: c.Mounts.host.sysroot, ownTools: c.Mounts.host.ownTools, ofImage: program.Type != 0 && program.Volume.Kind == Image, standIn: standIn})
+}
+
+// ForCallAt returns the view in which the instruction at pc looks for a path. The linker of a stand-in finds nothing outside the image:
+// the host's tool would pass over the libraries for riscv64 that LD_LIBRARY_PATH or LD_PRELOAD names.
+func (c Context) ForCallAt(n *node.Node, pc uint64, name string) (Context, error) {
+	s := c.Mounts.host.standIn
+	if s == nil || name == "" {
+		return c, nil
+	}
+	byLinker := pc >= s.Linker && pc < s.LinkerEnd
+	if !byLinker && !(s.ByName && strings.Contains(path.Base(name), ".so")) {
+		return c, nil
+	}
+	if _, kind := imageSystemFile(n, name, true); kind != 0 {
+		return c.with(&hostRoot{ofImage: true}), nil
+	} else if byLinker {
+		return c, abi.ENOENT
+	}
+	return c, nil
 }
 
 // IsHostTool reports whether a path is where the host installs its programs.
@@ -78,7 +107,7 @@ func (c *Context) IsHostTool(program string) bool {
 
 // ImageTool returns the path of the image's program that has the name of one which is installed on the host, or "".
 func (c *Context) ImageTool(n *node.Node, program string) string {
-	if !c.IsHostTool(program) {
+	if !c.IsHostTool(program) || c.Mounts.host.ownTools {
 		return ""
 	}
 	_, name := path.Split(program)
@@ -110,7 +139,8 @@ func IsStandardTool(program string) bool {
 }
 
 // standardTools are the shells, coreutils, the archivers and compressors, and the other utilities that scripts use and that build nothing.
-var standardTools = strings.Fields(`sh bash dash [ arch awk b2sum base32 base64 basename basenc cat chgrp chmod chown chroot cksum cmp comm cp csplit
+// awk is whichever of several the host has chosen, so those are listed by their own names.
+var standardTools = strings.Fields(`sh bash dash [ arch gawk mawk b2sum base32 base64 basename basenc cat chgrp chmod chown chroot cksum cmp comm cp csplit
 	cut date dd df diff dir dirname du echo egrep env expand expr factor false fgrep find fmt fold grep groups head hostid hostname id install join
 	kill link ln logname ls md5sum mkdir mkfifo mknod mktemp mv nice nl nohup nproc numfmt od paste pathchk pr printenv printf ps pwd readlink
 	realpath rm rmdir sed seq sha1sum sha224sum sha256sum sha384sum sha512sum shred shuf sleep sort split stat stdbuf stty sum sync tac tail tee test
@@ -156,6 +186,10 @@ type detour struct {
 func (p *Path) enterHostRoot(t *node.Task) (err error) {
 	host, flags := p.caller.Mounts.host, p.flags&abi.AT_SYMLINK_NOFOLLOW
 	real, inImage := imageSystemFile(t.Node, p.whole, flags == 0)
+	dir, _ := path.Split(p.whole)
+	if host.standIn != nil && !slices.Contains(toolDirectories, dir) && !strings.HasSuffix(dir, "/gconv/") { // which the C library reads for iconv
+		inImage = 0
+	}
 	first, _, _ := strings.Cut(trimSlashes(p.whole), "/")
 	hasSysroot := p.caller.SeesSysroot && host.sysroot != "" && !host.ofImage && !p.caller.Mounts.covers(*p.root(), first)
 	if inImage == 0 && !hasSysroot {
@@ -176,12 +210,11 @@ func (p *Path) enterHostRoot(t *node.Task) (err error) {
 	var hostHas uint32
 	if isFile := func(kind uint32) bool { return kind != 0 && kind != abi.S_IFDIR }; inImage == 0 && d.sysrootHas == 0 {
 		hostHas = foreign // it is the only place left
-	} else if !isFile(d.sysrootHas) && !(host.ofImage && isFile(uint32(inImage))) {
+	} else if !isFile(d.sysrootHas) && !(host.ofImage && host.standIn == nil && isFile(uint32(inImage))) {
 		if hostHas, err = d.onHost.probe(t); err != nil {
 			return err
 		}
 	}
-	dir, _ := path.Split(p.whole)
 	switch p.more.detour = nil; {
 	case hostHas != 0:
 	case d.sysrootHas != 0:

@@ -29,7 +29,7 @@ type inheritance struct {
 	relays int
 }
 
-// give leaves closed what cannot be opened: most are descriptors that a harness has only forgotten. Its only error is ErrWait.
+// give leaves closed a directory that cannot be opened: most are descriptors that a harness has only forgotten. Its only error is ErrWait.
 func (in *inheritance) give(t *node.Task, j *job, p *proc.Program) error {
 	for all := j.start.Emulated.Descriptors; in.next < len(all); in.next, in.path = in.next+1, nil {
 		if err := in.giveOne(t, j, all[in.next], p); err == node.ErrWait {
@@ -40,21 +40,26 @@ func (in *inheritance) give(t *node.Task, j *job, p *proc.Program) error {
 }
 
 func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *proc.Program) error {
-	if d.Pipe != nil || d.Nameless != nil {
-		open := openInheritedPipe
-		if d.Nameless != nil {
-			open = openNamelessFile
-		}
-		ticket := open(t.Node, j, d)
-		addCopy(t.Node, p.Files, ticket.Cap, d.Number)
-		ticket.Drop(t.Node)
-		return nil
-	} else if d.IsCopy() {
+	if d.IsCopy() {
 		original, err := p.Files.LookupAny(t, d.Of)
 		if err == nil {
 			addCopy(t.Node, p.Files, original, d.Number)
 		}
 		return err
+	}
+	ticket, err := in.open(t, j, d, p)
+	if err == nil {
+		addCopy(t.Node, p.Files, ticket.Cap, d.Number)
+		ticket.Drop(t.Node)
+	}
+	return err
+}
+
+func (in *inheritance) open(t *node.Task, j *job, d message.Descriptor, p *proc.Program) (caps.Ticket, error) {
+	if d.Pipe != nil {
+		return openInheritedPipe(t.Node, j, d), nil
+	} else if d.Path == "" {
+		return openNamelessFile(t.Node, j, d), nil
 	}
 	if in.path == nil {
 		in.path = newPathFor(p, d.Path)
@@ -64,15 +69,13 @@ func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *pr
 		flags = flags&^abi.O_ACCMODE | abi.O_WRONLY
 	}
 	ticket, err := in.path.Open(t, flags, 0)
-	if err != nil {
-		return err
+	switch {
+	case err == node.ErrWait || d.Nameless == nil:
+		return ticket, err
+	case err != nil: // a descriptor has the rights of whoever opened it
+		return openNamelessFile(t.Node, j, d), nil
 	}
-	if d.Shared {
-		ticket = fs.Inherit(t.Node, ticket, d.Flags, max(0, d.Offset), new(newHostDescription(j, d.Number)))
-	}
-	addCopy(t.Node, p.Files, ticket.Cap, d.Number)
-	ticket.Drop(t.Node)
-	return nil
+	return fs.Inherit(t.Node, ticket, d.Flags, max(0, d.Offset), new(newHostDescription(j, d.Number))), nil
 }
 
 // addCopy is for a file that this kernel has just opened.

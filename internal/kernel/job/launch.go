@@ -167,7 +167,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if e := start.Emulated; e != nil {
 		l.program.Env, l.program.Limits, l.program.Ignored = start.Env, e.Limits, e.Ignored
 		l.program.CPU, l.program.Blocked = e.CPU.Complete(), e.Blocked
-		l.program.HostMachine = e.HostMachine
+		l.program.HostMachine, l.program.HostPID = e.HostMachine, e.HostPID
 	}
 	if l.program.Chaos, l.program.Jostled = start.Chaos, start.Jostle; !start.Input.Regular {
 		j.streams.stdin.activity.Outside = node.AwaitsInput

@@ -39,7 +39,7 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 				return err
 			}
 			if e := j.start.Emulated; e != nil {
-				j.view = fs.MountHostRoot(t.Node, j.view, live, e.Sysroot, e.Native)
+				j.view = fs.MountHostRoot(t.Node, j.view, live, e.Sysroot, e.OwnTools)
 				j.mounted = append(j.mounted, *j.view.Root)
 				continue
 			}

@@ -118,7 +118,7 @@ func (c *Clone) makeChild(t *Thread) (PID, error) {
 				return 0, err
 			}
 		}
-		c.tid = k.newPID()
+		c.tid = k.newPID(t.HostPID)
 		n.Ticks += cloneTicks
 		t.noteClone(c.Flags)
 	}

@@ -156,7 +156,7 @@ func (e *Exec) endOthers(t *Thread) error {
 func (e *Exec) describe(a *Attributes) error {
 	l := &e.loader
 	a.Exe, a.ExeFile, a.ExeAt, a.Command = e.loaded.exe, e.loaded.exeFile, e.loaded.exeAt, new(l.Command)
-	a.FS = a.FS.Running(a.ExeFile)
+	a.FS = a.FS.Running(a.ExeFile, e.loaded.standIn)
 	a.Execs++
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
 	a.NewMarks, a.Barriers, a.MayGrow, a.StackGrows = 0, 0, e.loaded.stackGrows, e.loaded.stackGrows
@@ -256,6 +256,8 @@ type Program struct {
 	Chaos   *chaos.Options
 	// HostMachine, unless it is 0, is as in HostAccess.
 	HostMachine uint16
+	// HostPID is as in Settings.
+	HostPID PID
 	// Files becomes the process's, if it starts.
 	Files *caps.Table
 	// Terminal is its controlling terminal, if it has one.
@@ -302,7 +304,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	e, k := s.exec, Of(t.Node)
 	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, ToldOfCrashes: program.ToldOfCrashes, Limits: firstLimits()}
 	if a.inherit(&program); program.HostMachine != 0 {
-		a.Host = &HostAccess{program.HostMachine, program.Credentials.Real()}
+		a.Host = &HostAccess{program.HostMachine, program.Credentials}
 	}
 	cwd, err := s.cwd.Directory(t, a.FS.Cwd)
 	if err == node.ErrWait { // a job may start in a directory that is gone, and will find nothing there
@@ -321,7 +323,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	if *s = (Spawn{}); err != nil {
 		return nil, err
 	}
-	root := &Root{PID: k.newPID(), Job: t.Node.NewName()}
+	root := &Root{PID: k.newPID(program.HostPID), Job: t.Node.NewName()}
 	a.Group, a.Session = root.PID, root.PID
 	_ = e.describe(a)
 	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: map[PID]bool{root.PID: true}}
@@ -332,6 +334,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	first.Credentials, first.CPU, first.Mask = a.Credentials, program.CPU, program.Blocked&^unblockable
+	first.HostPID = program.HostPID
 	if program.Chaos != nil {
 		root.director = k.newDirector(&program)
 		p.director, program.Lockstep, program.Profiled = root.director, false, false

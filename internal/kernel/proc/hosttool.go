@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"path"
 	"slices"
+	"strings"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
@@ -78,10 +80,30 @@ func (s *toolSearch) compare(t *node.Task, program, tool *executable) (bool, err
 	return true, nil
 }
 
+// describeStandIn returns nil unless the program is the image's, in the place of a tool of the host's. linker may be nil.
+func (l *loader) describeStandIn(a *Attributes, main, linker *elfLayout, bias uint64) *fs.StandIn {
+	switch {
+	case !l.asTool || !a.FS.HasHostRoot() || l.program.File.Volume.Kind != fs.Image:
+		return nil
+	case linker == nil || strings.HasPrefix(path.Base(main.interpreter), "ld-musl"):
+		return &fs.StandIn{ByName: linker != nil}
+	}
+	return &fs.StandIn{Linker: linker.start + bias, LinkerEnd: linker.end + bias}
+}
+
 // HostAccess says which programs the client of a job under `rookery riscv64` can run, and as whom.
 type HostAccess struct {
 	Machine uint16
-	Owner   cred.Owner
+	// Credentials are those with which the job began. They stand for the client's own.
+	Credentials *cred.Credentials
+}
+
+// gains reports whether a program with the client's rights would have other ones than its caller.
+func (h *HostAccess) gains(caller *cred.Credentials) bool {
+	c, first := caller.Get(), h.Credentials.Get()
+	return caller.Real() != h.Credentials.Real() || caller.Acting() != h.Credentials.Acting() || !slices.Equal(c.Groups, first.Groups) ||
+		c.Permitted != first.Permitted || c.Bounding != first.Bounding || c.Inheritable != first.Inheritable || c.Ambient != first.Ambient ||
+		c.Securebits&^abi.SECBIT_KEEP_CAPS != first.Securebits
 }
 
 // onHost is for a program of another architecture, in a job that has the host's root. It returns one with no memory, whose process
@@ -93,8 +115,8 @@ func (l *loader) onHost(n *node.Node, a *Attributes, machine uint16) (*loaded, e
 	case l.guardian == nil && installed:
 		failure.Reason = l.path + " is the host's program, which cannot run on the chip: start it without the emulator"
 	case l.guardian == nil || h == nil || h.Machine != machine:
-	case l.supervised || l.by.Real() != h.Owner || l.by.Acting() != h.Owner || l.by.HasUnshared(a.FS.PIDs) || a.FS.RootMount != nil || a.FS.CwdMount != nil:
-		failure.Reason = l.path + " is the host's program, which is not run for a process that has a tracer, a filter, a namespace, a mount or another user"
+	case l.supervised || h.gains(l.by) || l.by.HasUnshared(a.FS.PIDs) || a.FS.RootMount != nil || a.FS.CwdMount != nil:
+		failure.Reason = l.path + " is the host's program, which is not run for a process that has a tracer, a filter, a namespace, a mount, or other ids, groups or capabilities than the command"
 	default:
 		p := l.program
 		return &loaded{space: vm.NewSpace(n), exe: p.Source.Path, exeFile: p.File, exeAt: p.At, credentials: l.by, onHost: true}, nil

@@ -53,6 +53,7 @@ type loader struct {
 	through *int
 	marked  node.Ask
 	search  *toolSearch // while this is set, the helper is a tool of the host's
+	asTool  bool        // the program was opened by the path of a standard tool
 }
 
 // loaded is a program that is ready to start.
@@ -69,6 +70,7 @@ type loaded struct {
 	// These follow from the limits on memory (stack.go).
 	stackGrows, tooLarge bool
 	onHost               bool
+	standIn              *fs.StandIn // or nil
 }
 
 // step returns the program, ErrWait, or a *LoadError.
@@ -116,11 +118,14 @@ func (l *loader) open(t *node.Task, a *Attributes, files *caps.Table, into **exe
 	l.opening.PID, l.opening.By, l.opening.Guardian, l.opening.Interpreter = l.pid, l.by, l.guardian, into == &l.helper
 	view := a.FS.ToRun(t.Node, l.path)
 	if l.opening.Interpreter {
-		view = a.FS.Running(l.program.File)
+		view = a.FS.Running(l.program.File, nil)
 	}
 	program, err := l.opening.Step(t, view, files, l.dirfd, l.path, l.flags)
 	if err != nil {
 		return err
+	}
+	if !l.opening.Interpreter {
+		l.asTool = fs.IsStandardTool(l.path) || fs.IsStandardTool(program.Source.Path)
 	}
 	*into, l.opening, l.dirfd, l.flags = &executable{Program: program}, fs.OpenProgram{}, abi.AT_FDCWD, 0
 	return nil
@@ -209,6 +214,7 @@ func (l *loader) build(t *node.Task, result *loaded, main, helper *elfLayout, a 
 		result.registers.PC = helper.entry + helperBias
 	}
 	result.registers.PC &^= 1
+	result.standIn = l.describeStandIn(a, main, helper, helperBias)
 
 	users := result.credentials.Users()
 	real, acting, secure := users.ShowOwner(result.credentials.Real()), users.ShowOwner(result.credentials.Acting()), uint64(0)

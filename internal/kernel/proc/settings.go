@@ -37,6 +37,8 @@ type Settings struct {
 	CPU riscv.Extensions
 	// Jostled has it take short turns with the threads that share its memory and its core: see jostle.go.
 	Jostled bool
+	// HostPID, unless it is 0, is that of the command which runs the job in the place of qemu-user: see Table.newPID.
+	HostPID PID
 	// Credentials are changed by Become.
 	Credentials *cred.Credentials
 }

@@ -78,7 +78,8 @@ type Table struct {
 
 	// The rest is about the pids that this kernel made.
 
-	serial   int
+	serial, emulatedSerial int
+
 	taken    map[PID]bool
 	numbered map[PID]*numbered
 	zombies  map[PID]*Description
@@ -121,12 +122,28 @@ func (k *Table) maker(pid PID) node.ID {
 	return node.ID(int(max(pid, firstPID)-firstPID) % k.node.Kernels())
 }
 
-// newPID takes the next of this kernel's share of the numbers.
-func (k *Table) newPID() PID {
+// Jobs that stand in for qemu-user share the host's files, and name some by their pids. So those are above all that Linux gives out,
+// and below what the id of a CPU's clock can hold.
+const leastEmulatedPID, emulatedPIDs = 1 << 22, 1<<28 - 1<<22
+
+// newPID takes the next of this kernel's share of the numbers. hostPID is as in Settings.
+//
+// Such jobs have a count of their own. Many chips may run them at once or in turn, so it begins at a place that follows from the first
+// command's pid. Multiples of the golden ratio leave the most room between those of pids that are near each other.
+func (k *Table) newPID(hostPID PID) PID {
+	const goldenRatio = 0x9e3779b9 // its fraction, times 1<<32
+	kernels := k.node.Kernels()
+	serial, least, end := &k.serial, 0, int(fs.Unborn)
+	if hostPID != 0 {
+		serial, least, end = &k.emulatedSerial, leastEmulatedPID/kernels+1, leastEmulatedPID+emulatedPIDs
+		if *serial == 0 {
+			*serial = least + int(uint64(uint32(hostPID)*goldenRatio)*emulatedPIDs>>32)/kernels
+		}
+	}
 	for {
-		pid := firstPID + k.serial*k.node.Kernels() + int(k.node.ID)
-		if k.serial++; pid >= fs.Unborn {
-			k.serial = 0
+		pid := firstPID + *serial*kernels + int(k.node.ID)
+		if *serial++; pid >= end {
+			*serial = least
 		} else if !k.taken[PID(pid)] && k.groups[PID(pid)] == nil {
 			k.taken[PID(pid)] = true
 			k.forks, k.latest = k.forks+1, Birth{PID(pid), k.node.Now()}

@@ -66,7 +66,7 @@ func (h *hostExec) prepare(c *Call) error {
 		if err == node.ErrWait {
 			return err
 		}
-		program := message.HostProgram{Path: a.Exe, Dir: dir, Args: a.Command.Argv, Env: a.Command.Env, Umask: a.FS.Umask}
+		program := message.HostProgram{Path: a.Exe, Dir: dir, Args: a.Command.Argv, Env: a.Command.Env, Umask: a.FS.Umask, NoNewPrivileges: c.Thread.NoNewPrivileges}
 		h.request = &job.RunOnHost{Job: p.Job, PID: p.PID, Program: program, By: c.Thread.Credentials, Limit: limit}
 	}
 	for ; h.next < min(p.Files.Span(), message.MostHostDescriptor+1); h.next, h.ask = h.next+1, (node.Ask{}) {

@@ -68,7 +68,12 @@ func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
 	if p.real {
 		caller.Credentials = caller.Credentials.ForAccess()
 	}
-	caller.SeesSysroot = caller.HasHostRoot() && seesSysroot(c.Number)
+	if caller.HasHostRoot() {
+		caller.SeesSysroot = seesSysroot(c.Number)
+		if caller.Context, err = caller.ForCallAt(c.Node, c.Thread.Registers.PC, path); err != nil {
+			return err
+		}
+	}
 	p.Path, p.loaded = fs.NewPath(caller, dirfd, path, flags), true
 	p.opened = path == "" && flags&abi.AT_EMPTY_PATH != 0 && dirfd != abi.AT_FDCWD
 	p.Confine(c.resolve)

@@ -20,8 +20,10 @@ type Emulated struct {
 	Release string
 	// HostMachine is the e_machine of the programs that the client can run for the job, or 0.
 	HostMachine uint16
-	// Native says that the host's shell is itself a program for riscv64.
-	Native bool
+	// HostPID is the client's own.
+	HostPID int32
+	// OwnTools says that the image's tools do not stand in for the host's: those are for riscv64 themselves, or the chip has only its minimal ones.
+	OwnTools bool
 	// Groups are the supplementary ones of the Start's User.
 	Groups []uint32
 	// Limits replace those that a job begins with, by resource.
@@ -45,7 +47,7 @@ type Descriptor struct {
 	// Shared says that it is a regular file, for which the client takes DescriptorCalls.
 	Shared bool
 	Offset int64
-	// Nameless is set for such a file that no path leads to.
+	// Nameless is set for such a file. It is used if there is no Path, or the job cannot open that.
 	Nameless *InputFile
 	// Pipe is set for anything else that cannot be opened again. The client takes DescriptorCalls for that too, of which only PollCall waits.
 	Pipe *Pipe

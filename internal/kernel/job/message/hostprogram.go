@@ -3,10 +3,12 @@ package message
 // A HostProgram is one that was built for the host, and that a process of an Emulated job has started. The client runs it.
 type HostProgram struct {
 	// Path and Dir are absolute.
-	Path, Dir   string
-	Args, Env   []string
-	Umask       uint32
-	Descriptors []HostDescriptor
+	Path, Dir string
+	Args, Env []string
+	Umask     uint32
+	// NoNewPrivileges is that of prctl.
+	NoNewPrivileges bool
+	Descriptors     []HostDescriptor
 }
 
 // A HostDescriptor is one that a HostProgram begins with.
