@@ -94,3 +94,19 @@ func TestAStdinFileUnderExecIsAFile(t *testing.T) {
 	expect(t, "mappings around a truncation", onHost(t, t.TempDir(), "echo abc >f; "+job+" stdin map cut f map <f"), "abc 0 a ")
 	expect(t, "such a mapping under signals", onHost(t, t.TempDir(), "seq 2000000 | tr -d '\\n' >f; "+job+" stdin overwrite f timer map <f"), "1 O23 ")
 }
+
+func TestTheEmulatorWaitsForAChildThatHoldsWhatItHasInherited(t *testing.T) {
+	t.Parallel()
+	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/reporter.c")
+	const killed = "rookery: the program has ended, and the processes that it left running are killed\n"
+	for name, c := range map[string]struct{ script, want string }{
+		"a pipe":          {`{ r 300 6 3>&1 >/dev/null; echo $? >&2; } | wc -c`, "0\n6\n"},
+		"a slow reader":   {`{ r 0 200000 3>&1 >/dev/null; echo $? >&2; } | { sleep 3; wc -c; }`, "0\n200000\n"},
+		"a nameless file": {`exec 3<>f; rm f; r 300 6 >/dev/null; echo $?; wc -c </dev/fd/3`, "0\n6\n"},
+		"a long sleep":    {`{ r 1000000 6 3>&1 >/dev/null 2>said; echo $? >&2; } | wc -c; cat said`, "0\n0\n" + killed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			expect(t, "the script", emulate(t, chip, "rookery-riscv64", "r() { $Q "+program+" \"$@\"; }\n"+c.script), c.want)
+		})
+	}
+}

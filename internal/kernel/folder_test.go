@@ -3,6 +3,7 @@ package kernel_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,12 +45,23 @@ func (f *flatFolder) attach(chip *sim.Chip) error {
 	}
 	f.server, server.OnMessage = server, func(payload []byte) {
 		m, _ := codec.Decode(payload)
-		if answer := f.answer(m); answer != nil {
+		if answer, delay := f.answer(m), delayOf(m); delay > 0 {
+			chip.After(delay, func() { tell(server, answer) })
+		} else if answer != nil {
 			tell(server, answer)
 		}
 	}
 	tell(server, foldermsg.Serve{Folder: flatName, Privileged: true})
 	return nil
+}
+
+// delayOf is how long the server takes to make a file whose name begins with a duration. It answers all else meanwhile.
+func delayOf(m any) (delay time.Duration) {
+	if c, is := m.(foldermsg.Change); is && c.Op == foldermsg.Create {
+		text, _, _ := strings.Cut(c.File.Path, " ")
+		delay, _ = time.ParseDuration(text)
+	}
+	return delay
 }
 
 func (f *flatFolder) answer(m any) any {

@@ -11,6 +11,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/machine"
 	"rookery/internal/replication/sim"
 	"rookery/internal/storage/image"
 )
@@ -28,8 +29,12 @@ type ending struct {
 }
 
 // straggle runs testdata/stragglers.c. Its client returns no credit by itself, and calls heard with each message.
-func straggle(guest *program, seed uint64, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (e ending, _ error) {
-	chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: guest.factory(sceneKernels, 0)})
+func straggle(guest *program, seed uint64, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (ending, error) {
+	return straggleOn(guest.factory(sceneKernels, 0), seed, job, heard)
+}
+
+func straggleOn(kernels machine.Factory, seed uint64, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (e ending, _ error) {
+	chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: kernels})
 	defer chip.Close()
 	folder, err := serveFolder(chip)
 	if err != nil {
@@ -108,6 +113,9 @@ func TestAJobWaitsForItsLastStage(t *testing.T) {
 		"that awaits an alarm":    {job: message.Start{Args: []string{"alarm"}}, output: len("late")},
 		"that has a timeout":      {job: message.Start{Args: []string{"semaphore"}}, output: len("late")},
 		"that writes only a file": {job: guest.withFolder(message.Start{Args: []string{"file"}}), files: "late"},
+
+		"that mostly waits for its folder": {job: guest.withFolder(message.Start{Args: []string{"log of many slow calls"}}), files: "late"},
+		"that waits long for its folder":   {job: guest.withFolder(message.Start{Args: []string{"one slow call"}}), output: len("late")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 1, func(seed uint64) error {
@@ -119,6 +127,35 @@ func TestAJobWaitsForItsLastStage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One of two hosts is away from the second second to the tenth, and the other is too small for both's guests.
+func TestAJobWaitsForAProcessThatWaitsForMemory(t *testing.T) {
+	t.Parallel()
+	const share = 6 << 20
+	guest := compile(t, "testdata/stragglers.c")
+	config := guest.config(sceneKernels, 0)
+	for id := range config.Cores {
+		config.Cores[id].Pool, config.Cores[id].Share = id/2, share
+	}
+	eachSeed(t, 1, func(seed uint64) error {
+		e, err := straggleOn(guest.factoryOf(config), seed, message.Start{Args: []string{"populating"}}, func(chip *sim.Chip, _ *sim.Client, m any) {
+			if _, begins := m.(message.Attached); !begins {
+				return
+			}
+			steward, _ := chip.Attach(0, sim.AnyInstance)
+			chip.After(2*time.Second, func() {
+				tell(steward, message.Regroup{Of: []int{0, 0, 0, 0}, Shares: slices.Repeat([]uint64{share / 2}, 4), Away: []int{2, 3}})
+			})
+			chip.After(10*time.Second, func() {
+				tell(steward, message.Regroup{Of: []int{0, 0, 1, 1}, Shares: slices.Repeat([]uint64{share}, 4)})
+			})
+		})
+		if err == nil && (e.output != len("late") || e.status != 0 || e.took < 10*time.Second) {
+			return fmt.Errorf("the job gave %+v", e)
+		}
+		return err
+	})
 }
 
 func TestAServerDoesNotHoldItsJob(t *testing.T) {
@@ -155,6 +192,29 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 				}
 				return err
 			})
+		})
+	}
+}
+
+// A wait that does not say that it is for an event would hold its job for ever.
+func TestEveryIdleWaitLetsItsJobEnd(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/idlers.c")
+	for _, how := range []string{
+		"pipe", "socket", "drained pipe", "drained socket", "full pipe", "full socket", "splice", "tee", "accept", "datagram", "eventfd", "timerfd",
+		"inotify", "signalfd", "terminal", "poll", "select", "epoll", "nested epoll", "fifo", "flock", "record lock", "futex", "join", "last thread",
+		"message", "semaphore", "sigwait", "sigsuspend", "stop", "vfork", "pidfd",
+	} {
+		t.Run(how, func(t *testing.T) {
+			for _, kernel := range []string{"1", "2"} {
+				eachSeed(t, 1, func(seed uint64) error {
+					e, err := straggle(guest, seed, message.Start{Args: []string{how, kernel}, Timeout: int64(20 * time.Second)}, nil)
+					if err == nil && (e.status != 0 || e.output != 0 || !strings.Contains(e.notes, "holds its output")) {
+						return fmt.Errorf("on kernel %s the job gave %+v", kernel, e)
+					}
+					return err
+				})
+			}
 		})
 	}
 }

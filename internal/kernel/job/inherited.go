@@ -22,6 +22,7 @@ type inheritance struct {
 	calls    []*hostCall
 	lastCall uint64
 	pipes    []*inheritedPipe
+	outlets  outlets
 	// programs are the host's that run for the job now.
 	programs    []*RunOnHost
 	programsRun uint64
@@ -46,6 +47,7 @@ func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *pr
 			open = openNamelessFile
 		}
 		ticket := open(t.Node, j, d)
+		in.outlets.add(ticket.Cap, d.Flags)
 		addCopy(t.Node, p.Files, ticket.Cap, d.Number)
 		ticket.Drop(t.Node)
 		return nil

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
-	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -13,6 +12,7 @@ import (
 
 // A job's first process often ends before the last stage of its pipeline has, as after `exec > >(tee log)`. So the job
 // lasts while any of its processes holds its output, or has a file open for writing in a folder of the host's, or in a root that is to be saved.
+// What the job has inherited from the host, and can write to, is such a file.
 // As the reader of a pipe does on Linux, it waits for the output however long that takes. On Linux nobody waits for the others,
 // and an idle server must not hold a job for ever, so for those there is a patience.
 //
@@ -63,7 +63,7 @@ func (l *lookout) rest(n *node.Node) {
 // lingering waits for the processes that a job's first has left.
 type lingering struct {
 	lookout
-	// held says that the output was open when the census began. If it was not, the census finds any file that has taken its place.
+	// held says that the output, or something inherited, was open when the census began. If it was not, the census finds any file that has taken its place.
 	held    bool
 	written int64 // of the output, at the last look
 	// patience ends the wait, and is spared where that has no limit. silence never is: once that is out, the user is told.
@@ -83,8 +83,8 @@ func (l *lingering) isLong() bool { return !l.over && l.waited > 3*idlePatience 
 // step returns nil once the job has all that it is going to get.
 func (l *lingering) step(t *node.Task, j *job) error {
 	for !l.over {
-		open := j.streams.awaitClose(t)
-		if j.discarded || !open && len(j.keptVolumes()) == 0 {
+		open := j.streams.awaitClose(t) || j.inherited.outlets.anyOpen(t.Node)
+		if j.discarded || !open && len(j.folders)+len(j.keptVolumes()) == 0 {
 			break
 		}
 		if l.census == nil {
@@ -117,22 +117,18 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 		return
 	}
 	written := j.streams.transcript.written()
-	stalled := j.streams.stalled(n)
+	stalled := j.streams.stalled(n) || j.inherited.outlets.stalled(n)
 	ran := now.Instructions != before.Instructions
 	working := now.Busy > 0 || now.Travelling()
-	unfinished := ran || working || now.Soonest != machine.Never || j.inherited.runsOnHost() || j.streams.awaitInput()
+	unfinished := ran || working || now.HeldUp || now.Soonest != machine.Never || j.inherited.runsOnHost() || j.streams.awaitInput()
 	did := slept
 	switch {
-	case stalled && written == l.written, working && !ran:
+	case now.HeldUp, stalled && written == l.written, working && !ran:
 		did = heldUp
 	case ran && (working || stalled):
 		did = worked
 	case ran:
 		did = dozed
-	case now.Doubtful && fs.AwaitsFolder(n, j.folders):
-		did = heldUp
-	case now.Doubtful && len(j.folders) > 0:
-		did = doubtful
 	}
 	l.silence.spend(l.pause, did, now.Soonest)
 	byShell := j.streams.hadJobControl(n)
@@ -141,7 +137,7 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 		l.patience = patience{}
 	case holds && did == worked:
 		l.patience.idle = 0
-	case byShell && !holds && !now.Writing && did != heldUp: // a shell's `exit` waits for none of its background jobs
+	case byShell && !holds && !now.Writing && (did != heldUp || ran && !stalled): // a shell's `exit` waits for none of its background jobs
 		l.patience.idle += l.pause
 	default:
 		l.patience.spend(l.pause, did, now.Soonest)
@@ -165,8 +161,11 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 		j.stop(n, stopGrace)
 		return
 	}
-	if j.start.Emulated != nil && l.cutBy == 0 { // an emulator's status is its program's
+	if j.start.Emulated != nil && l.cutBy == 0 { // an emulator's status is its program's, unless work is cut off
 		j.notes.add("the program has ended, and the processes that it left running are killed")
+		if !gone && l.patience.wentOnWork() {
+			j.failUnfinished("they were still at work, so the command has failed: `wait` for them")
+		}
 		return
 	}
 	if j.streams.isOpen() {
@@ -180,9 +179,16 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	switch {
 	case l.cutBy != 0:
 		j.cutShort(l.cutBy)
-	case !gone && unfinished && !byShell && j.exited.Status() == 0:
+	case !gone && unfinished && !byShell:
+		j.failUnfinished("that process may not have finished, so the job has failed: `wait` for it, or if it is a server, let it write only to /tmp or /dev/null")
+	}
+}
+
+// failUnfinished keeps a job from passing for a success, when the patience with its last processes has run out.
+func (j *job) failUnfinished(why string) {
+	if j.exited.Status() == 0 {
 		j.exited.Code = message.Failure
-		j.notes.add("that process may not have finished, so the job has failed: `wait` for it, or if it is a server, let it write only to /tmp or /dev/null")
+		j.notes.add("%s", why)
 	}
 }
 

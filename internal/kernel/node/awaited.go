@@ -1,7 +1,8 @@
 package node
 
 // Awaited says what a task waits for. A job that must run alike each time lets its other threads run only while one waits
-// for what they might bring about: see proc/director.go. So a step that may wait for a guest, or for a guest's deadline, must say so.
+// for what they might bring about: see proc/director.go. And a job that has ended waits without limit for a process that awaits work:
+// see job/linger.go. So a step that may wait for a guest, or for a guest's deadline, must say so.
 type Awaited uint8
 
 // If a step names several, the last of these counts.

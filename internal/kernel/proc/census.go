@@ -46,8 +46,8 @@ type Census struct {
 	Presence
 	// Soonest is how long it is until a time for which one of the sleepers waits, or a timer is set; or machine.Never.
 	Soonest int64
-	// Doubtful says that a sleeper's wait is not known to be for an event. So is every wait for a folder's server.
-	Doubtful bool
+	// HeldUp says that a sleeper waits for the chip's own work, as for a folder's server or for memory: see node.AwaitsWork.
+	HeldUp bool
 	// Least is the lowest of their PIDs.
 	Least PID
 	// Groups has the process groups of those that it found, some more than once.
@@ -79,7 +79,7 @@ func (c *Census) Step(t *node.Task) error {
 		c.Presence = Presence{
 			c.Threads + h.Threads, c.Busy + h.Busy, c.Left + h.Left, c.Came + h.Came, c.Instructions + h.Instructions, c.Writing || h.Writing,
 		}
-		c.Soonest, c.Least, c.Doubtful = min(c.Soonest, h.Soonest), min(c.Least, h.Least), c.Doubtful || h.Doubtful
+		c.Soonest, c.Least, c.HeldUp = min(c.Soonest, h.Soonest), min(c.Least, h.Least), c.HeldUp || h.HeldUp
 		c.Groups, c.Written = append(c.Groups, h.Groups...), append(c.Written, h.Written...)
 		for _, f := range h.Found {
 			c.add(f)
@@ -101,13 +101,13 @@ func (c *Census) add(f Found) {
 // heads is one kernel's part of a Census.
 type heads struct {
 	Presence
-	Soonest  int64
-	Doubtful bool
-	Least    PID
-	Groups   []PID
-	Written  []node.Name
-	Found    []Found
-	Sent     node.Set
+	Soonest int64
+	HeldUp  bool
+	Least   PID
+	Groups  []PID
+	Written []node.Name
+	Found   []Found
+	Sent    node.Set
 }
 
 // headcount is a Census's visit.
@@ -134,7 +134,7 @@ func (r *headcount) Serve(t *node.Task) (any, error) {
 		if r.found.Soonest = min(r.found.Soonest, sleep.For); !sleep.Asleep {
 			r.found.Busy++
 		} else if sleep.Awaits == node.AwaitsWork {
-			r.found.Doubtful = true
+			r.found.HeldUp = true
 		}
 	}
 	return r.found, nil

@@ -6,6 +6,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/sem.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -45,6 +46,17 @@ static void say_late(int signal) {
 	_exit(0);
 }
 
+// make waits for the folder's server, which takes its time from the name.
+static int make(const char *delay, int number) {
+	sprintf(block, "%s %d", delay, number);
+	return close(open(block, O_WRONLY | O_CREAT | O_EXCL, 0644));
+}
+
+static void populate(void) {
+	const size_t size = 7 << 20;
+	memset(mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE | MAP_LOCKED, -1, 0), 1, size);
+}
+
 static void child(int ready, int input) {
 	run_on(2);
 	if (making) {
@@ -65,6 +77,21 @@ static void child(int ready, int input) {
 		sleep(3);
 		say(file >= 0 ? file : 1, "late", 4);
 	}
+	if (is("log of many slow calls")) {
+		for (int i = 0; i < 250; i++) make("70ms", i);
+		say(file, "late", 4);
+	}
+	if (is("populating") && fork() == 0) {
+		close_output();
+		populate();
+		pause();
+	} else if (is("populating")) {
+		run_on(0);
+		sleep(3);
+		populate();
+		say_late(0);
+	}
+	if (is("one slow call")) say_late(make("45s", 0));
 	if (is("killed")) { // its client never answers, so the change of a name waits
 		say(1, "x", 1);
 		mkdir("made", 0777);
