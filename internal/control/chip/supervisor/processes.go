@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
@@ -73,21 +75,41 @@ func (ps Processes) WakeSupervisor(ctx context.Context) error {
 	return ps.StartSupervisor(ctx)
 }
 
-// StartSupervisor starts one that has no Owner, and returns when that has taken up its role.
+// mostReplaced is how many supervisors may die before a command gives up.
+const mostReplaced = 5
+
+// StartSupervisor starts one that has no Owner, and returns when that has taken up its role. One that is killed before it has been
+// seen to is replaced as any other would be: without the flags, since it may have acted on them.
 func (ps Processes) StartSupervisor(ctx context.Context, flags ...string) error {
 	p := ps.SupervisorProcess()
-	pid, err := process.Launch{
-		Args: append([]string{process.SupervisorCommand, ps.State, process.MemoFlag, fmt.Sprint(newMemoName(flags))}, flags...), Output: p.Log(),
-		Sys: syscall.SysProcAttr{Setsid: true},
-	}.Start()
-	if err != nil {
-		return err
+	for replaced := 0; ; replaced, flags = replaced+1, nil {
+		pid, err := process.Launch{
+			Args: append([]string{process.SupervisorCommand, ps.State, process.MemoFlag, fmt.Sprint(newMemoName(flags))}, flags...), Output: p.Log(),
+			Sys: syscall.SysProcAttr{Setsid: true},
+		}.Start()
+		if err != nil {
+			return err
+		}
+		ended := make(chan unix.WaitStatus, 1)
+		go func() { ended <- process.Reap(pid) }()
+		seen := false
+		if err := wait.Until(ctx, func() bool {
+			over := len(ended) > 0
+			seen = p.PID() != 0
+			return seen || over
+		}); err != nil || seen {
+			return err
+		}
+		if status := <-ended; !status.Signaled() {
+			return fmt.Errorf("the supervisor did not start, and gave status %d: %s", status.ExitStatus(), p.LastWords())
+		} else if replaced == mostReplaced {
+			return ps.errKeepsDying()
+		}
 	}
-	go process.Reap(pid)
-	if err := wait.Until(ctx, func() bool { return p.PID() != 0 || process.HasEnded(pid) }); err != nil || p.PID() != 0 {
-		return err
-	}
-	return fmt.Errorf("the supervisor did not start: %s", p.LastWords())
+}
+
+func (ps Processes) errKeepsDying() error {
+	return fmt.Errorf("the supervisor has ended %d times, perhaps for want of memory; the last that it said was: %s", mostReplaced+1, ps.SupervisorProcess().LastWords())
 }
 
 // MarkDown is called exclusively.
@@ -187,7 +209,6 @@ func (ps Processes) KeepSupervised(ctx context.Context, isDisowned func() bool) 
 // Minder returns a function for a wait that only a supervisor can end, to call at each look. Instances replace one that has died, but none
 // runs before the rollback is over. The function fails when several have died in a row.
 func (ps Processes) Minder(ctx context.Context) func() error {
-	const mostReplaced = 5
 	replaced := 0
 	return func() error {
 		p := ps.SupervisorProcess()
@@ -195,7 +216,7 @@ func (ps Processes) Minder(ctx context.Context) func() error {
 			return nil
 		}
 		if replaced++; replaced > mostReplaced {
-			return fmt.Errorf("the supervisor has ended %d times, perhaps for want of memory; the last that it said was: %s", replaced, p.LastWords())
+			return ps.errKeepsDying()
 		}
 		return ps.Exclusively(func() error { return ps.replaceSupervisor(ctx) })
 	}
