@@ -22,6 +22,7 @@ type inheritance struct {
 	calls    []*hostCall
 	lastCall uint64
 	pipes    []*inheritedPipe
+	outlets  outlets
 	// programs are the host's that run for the job now.
 	programs    []*RunOnHost
 	programsRun uint64
@@ -56,10 +57,8 @@ func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *pr
 }
 
 func (in *inheritance) open(t *node.Task, j *job, d message.Descriptor, p *proc.Program) (caps.Ticket, error) {
-	if d.Pipe != nil {
-		return openInheritedPipe(t.Node, j, d), nil
-	} else if d.Path == "" {
-		return openNamelessFile(t.Node, j, d), nil
+	if d.Path == "" {
+		return in.openNameless(t.Node, j, d), nil
 	}
 	if in.path == nil {
 		in.path = newPathFor(p, d.Path)
@@ -73,9 +72,20 @@ func (in *inheritance) open(t *node.Task, j *job, d message.Descriptor, p *proc.
 	case err == node.ErrWait || d.Nameless == nil:
 		return ticket, err
 	case err != nil: // a descriptor has the rights of whoever opened it
-		return openNamelessFile(t.Node, j, d), nil
+		return in.openNameless(t.Node, j, d), nil
 	}
 	return fs.Inherit(t.Node, ticket, d.Flags, max(0, d.Offset), new(newHostDescription(j, d.Number))), nil
+}
+
+// openNameless makes a file whose calls are all made on the host.
+func (in *inheritance) openNameless(n *node.Node, j *job, d message.Descriptor) caps.Ticket {
+	open := openNamelessFile
+	if d.Pipe != nil {
+		open = openInheritedPipe
+	}
+	ticket := open(n, j, d)
+	in.outlets.add(ticket.Cap, d.Flags)
+	return ticket
 }
 
 // addCopy is for a file that this kernel has just opened.
