@@ -158,6 +158,9 @@ func TestAGiveUpLeavesOutNoSurvivor(t *testing.T) {
 		reached, _ = os.OpenFile(stall, os.O_WRONLY|syscall.O_NONBLOCK, 0)
 		return reached != nil
 	})
+	for host, where := range map[int]string{1: "in " + c.hosts[1].State, 2: "on host h1"} { // one at a time
+		begin(t, on(t, c.hosts[host], "give-up", "--into", t.TempDir(), "--yes")).ends(125, "another `rookery give-up` is at work "+where)
+	}
 	c.kill(0)
 	must(0, errors.Join(reached.Close(), os.Remove(stall)))(t)
 	c.start(0).awaitSaid("runs")

@@ -85,6 +85,9 @@ func IsThird(version string) bool { return strings.HasPrefix(version, Third+"+")
 // Drains reports whether it comes from a release that has `rookery drain`.
 func Drains(version string) bool { return !IsFirst(version) && !IsSecond(version) && !IsThird(version) }
 
+// HasRecordsOutside reports whether it comes from a release whose folder servers find their folders without the state folder.
+func HasRecordsOutside(version string) bool { return Drains(version) }
+
 // Describe words a chip's or a host's version for the user.
 func Describe(version string) string {
 	if IsFirst(version) {

@@ -28,6 +28,11 @@ const (
 	AllFill
 	// NeverAsk has a host wait for the filler's word.
 	NeverAsk
+	// These are for CheckRivals. OwnLockOnly has a command ask no other host, and AskFirst has it ask before it takes its own lock.
+	OwnLockOnly
+	AskFirst
+	// LookOnce has it act on the chip that it opened, whichever is there under the lock.
+	LookOnce
 )
 
 type host struct {

@@ -72,6 +72,7 @@ func runToSuccess(ctx context.Context, c *chip.Chip, job client.Job) error {
 
 // runForNotes puts the notes of a job that fails in its error.
 func runForNotes(ctx context.Context, c *chip.Chip, job client.Job) ([]string, error) {
+	job.Chore = true
 	result, err := client.Run(ctx, c, job)
 	if err != nil {
 		return nil, err

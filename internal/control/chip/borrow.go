@@ -43,7 +43,7 @@ func (c *Chip) Borrow(ctx context.Context) (giveBack func(inUse func() bool), _ 
 	}
 	if err == nil && errors.Is(c.CheckUsable(), ErrDown) {
 		if err = hostfile.Touch(c.Path(borrowedMark)); err == nil {
-			if err = c.Up(ctx); c.CheckUsable() == nil { // it may run in spite of a failed disk
+			if err = c.start(ctx); c.CheckUsable() == nil { // it may run in spite of a failed disk
 				err = nil
 			}
 		}
@@ -76,22 +76,22 @@ func (c *Chip) hasNoBorrower() bool {
 	return err == nil && alone.Close() == nil
 }
 
-// UpToStay is Up for a user, whose chip runs until `down`, and who may take a disk away next.
-func (c *Chip) UpToStay(ctx context.Context) error {
-	if !hostfile.IsGone(c.Path(borrowTurn)) {
-		turn, err := c.takeBorrowTurn()
-		if err != nil {
-			return err
-		}
-		err = hostfile.Remove(c.Path(borrowedMark))
-		if turn.Close(); err != nil {
-			return err
-		}
+// endLoan keeps the chip's borrowers from stopping it.
+func (c *Chip) endLoan() error {
+	if hostfile.IsGone(c.Path(borrowTurn)) {
+		return nil
 	}
-	if err := c.Up(ctx); err != nil {
+	turn, err := c.takeBorrowTurn()
+	if err != nil {
 		return err
 	}
-	if err := hostfile.Remove(c.Path(borrowedMark)); err != nil { // of one who found the chip down a moment before this did
+	defer turn.Close()
+	return hostfile.Remove(c.Path(borrowedMark))
+}
+
+// UpToStay is Up for a user, who may take a disk away next.
+func (c *Chip) UpToStay(ctx context.Context) error {
+	if err := c.Up(ctx); err != nil {
 		return err
 	}
 	if err := c.awaitSettled(ctx); err != nil {

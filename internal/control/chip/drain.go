@@ -7,48 +7,20 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/controller"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/wait"
 )
 
-// While a chip drains, new jobs wait in their clients, which outlast the chip itself. Whoever drains it holds a lock on one byte
-// of each host's state folder, and whoever is starting a job holds one on another. Each takes its own and then looks for the other's.
-// Both end with their processes, so nothing is left to undo. Every later release must keep to this, since their upgrades take part.
+// While a chip drains, new jobs wait in their clients, which outlast the chip itself. Whoever drains it holds the DrainLock
+// of each host's state folder, and whoever is starting a job holds the DoorLock. Each takes its own and then looks for the other's.
+// Every later release must keep to this, since their upgrades take part.
 //
 // Invariant: once a drain has seen nobody at the door, each job that was let in has started or never will.
-
-// The bytes that are locked.
-const (
-	drainByte = iota
-	doorByte
-	turnByte // roll.go
-)
-
-// A stateLock is shared by all who take it.
-type stateLock struct{ *os.File }
-
-func lockState(state string, at int64) (stateLock, error) {
-	dir, err := os.Open(state)
-	if err != nil {
-		return stateLock{}, err
-	}
-	if err := unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: at, Len: 1}); err != nil {
-		return stateLock{}, errors.Join(&os.PathError{Op: "lock", Path: state, Err: err}, dir.Close())
-	}
-	return stateLock{dir}, nil
-}
-
-func (l stateLock) seesOtherAt(at int64) bool {
-	probe := unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: 1}
-	return unix.FcntlFlock(l.Fd(), unix.F_OFD_GETLK, &probe) == nil && probe.Type != unix.F_UNLCK
-}
 
 // ErrDraining says that a new job must wait.
 var ErrDraining = errors.New("the chip is being drained")
@@ -61,11 +33,11 @@ type Door = io.Closer
 
 // Enter returns a Door into the chip of a state folder, or ErrDraining. It needs no chip there, since that may be being replaced.
 func Enter(state string) (Door, error) {
-	door, err := lockState(state, doorByte)
+	door, err := statedir.DoorLock.ShareIfThere(state)
 	if err != nil {
-		return io.NopCloser(nil), nil // nobody can drain such a folder either, and the caller finds what is wrong with it
+		return io.NopCloser(nil), nil // nobody drains such a folder either, and the caller finds what is wrong with it
 	}
-	if door.seesOtherAt(drainByte) || hostfile.Exists(state+"/"+RestartMark) {
+	if door.SeesOther(statedir.DrainLock) || hostfile.Exists(state+"/"+RestartMark) {
 		door.Close()
 		return nil, ErrDraining
 	}
@@ -102,17 +74,17 @@ func (c *Chip) EnterFromOutside(ctx context.Context) (Door, error) {
 }
 
 // A Drain has new jobs wait on one host, until it is closed.
-type Drain struct{ stateLock }
+type Drain struct{ statedir.Held }
 
 // DrainHere begins one, in a state folder of this machine.
 func DrainHere(state string) (Drain, error) {
-	lock, err := lockState(state, drainByte)
+	lock, err := statedir.DrainLock.Share(state)
 	return Drain{lock}, err
 }
 
 // AwaitStarts returns when the jobs that were let in before have started.
 func (d Drain) AwaitStarts(ctx context.Context) error {
-	return wait.Until(ctx, func() bool { return !d.seesOtherAt(doorByte) })
+	return wait.Until(ctx, func() bool { return !d.SeesOther(statedir.DoorLock) })
 }
 
 // Drain has new jobs wait on every host until ctx is done. It returns when those that were let in before have started,

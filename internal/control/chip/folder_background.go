@@ -83,8 +83,8 @@ func (c *Chip) dialBackground() (*net.UnixConn, error) {
 	} else if !c.IsOutside() && !c.processes().Running() {
 		return nil, ErrDown
 	}
-	turn, err := hostfile.Flock(c.State, os.O_RDONLY|unix.O_DIRECTORY, unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
+	turn, err := statedir.ServersLock.Take(c.State)
+	if errors.Is(err, statedir.ErrLocked) {
 		return nil, err
 	} else if err != nil {
 		return nil, launchError{err}
@@ -237,7 +237,7 @@ func (c *Chip) vacate(site folderSite) {
 	os.Remove(site.process().Log())
 	_ = site.process().Resign() // or else the next server takes that file over
 	os.Remove(filepath.Join(site.dir, folderSocket))
-	if turn, err := hostfile.Flock(c.State, os.O_RDONLY|unix.O_DIRECTORY, unix.LOCK_EX|unix.LOCK_NB); err == nil { // or else a client is about to use them
+	if turn, err := statedir.ServersLock.Take(c.State); err == nil { // or else a client is about to use them
 		defer turn.Close()
 		os.Remove(site.dir)
 		os.Remove(filepath.Dir(site.dir))

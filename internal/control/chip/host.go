@@ -123,7 +123,12 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	}
 	if next, is := err.(nextProgram); is {
 		if c.Close(); ctx.Err() == nil { // what did not stop cleanly recovers
-			return s.become(next, c.State)
+			b, err := s.bequeath(c.State)
+			if err == nil {
+				return s.become(next, b)
+			}
+			s.sayCannotRun(next, err)
+			return beginAgain()
 		}
 		err = hostfile.Remove(c.Path(RestartMark))
 	}
@@ -167,6 +172,13 @@ func (s Share) open(state string) (c *Chip, err error) {
 	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, c.changedIn(s.Description.Hosts)), s.Description.LostAfter
 	if err := c.MakePrivate(); err != nil {
 		return nil, err
+	}
+	if isNew {
+		making, err := c.HoldForMaking() // after which a restore sees the claim
+		if err != nil {
+			return nil, err
+		}
+		defer making.Close()
 	}
 	if err := os.MkdirAll(c.Path("processes"), 0o700); err != nil {
 		return nil, err

@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -18,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/control/chip/process"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/controller"
 	"rookery/internal/control/self"
 	"rookery/internal/parallel"
@@ -73,9 +76,9 @@ func (c *Chip) RollHost(ctx context.Context, step, say func(string)) error {
 	return c.Ready(ctx)
 }
 
-func (c *Chip) takeTurn(ctx context.Context, say func(string)) (stateLock, error) {
+func (c *Chip) takeTurn(ctx context.Context, say func(string)) (statedir.Held, error) {
 	for said := map[string]bool{}; ; {
-		turn, err := lockState(c.State, turnByte)
+		turn, err := statedir.TurnLock.Share(c.State)
 		if err != nil {
 			return turn, err
 		}
@@ -122,16 +125,6 @@ func (c *Chip) obstacleToRolling(ctx context.Context) (string, error) {
 		return "every instance to be up", c.diagnose(s.All())
 	}
 	return "", nil
-}
-
-// hasTurn reports whether an upgrade of this host has the turn, or asks for it.
-func (c *Chip) hasTurn() bool {
-	dir, err := os.Open(c.State)
-	if err != nil {
-		return false
-	}
-	defer dir.Close()
-	return stateLock{dir}.seesOtherAt(turnByte)
 }
 
 // askToRoll returns when the host's instances have been started by this program. New jobs on this host wait until then.
@@ -195,14 +188,18 @@ func (s Share) askedToRoll(c *Chip) error {
 		err = hostfile.Touch(c.Path(RestartMark)) // the upgrade, which keeps new jobs waiting too, may be killed
 	}
 	if err != nil {
-		s.Say(fmt.Sprintf("this host cannot change to the program %q: %v", next.Path, err))
+		s.sayCannotRun(next, err)
 		_ = hostfile.Remove(c.Path(nextProgramName)) // or else it is refused again
 		return nil
 	}
 	return next
 }
 
-// bequestVariable has a bequest, in the environment of the next program.
+func (s Share) sayCannotRun(next nextProgram, why error) {
+	s.Say(fmt.Sprintf("this host cannot change to the program %q: %v", next.Path, why))
+}
+
+// bequestVariable has the descriptor of a bequest, in the environment of the next program. The bequest itself may be too long for that.
 const bequestVariable = "ROOKERY_ROLLED"
 
 // A bequest spares the next program the flags and the chip file, which may have changed or gone.
@@ -212,34 +209,58 @@ type bequest struct {
 	Listener int
 }
 
-// become returns only if it fails. The instances have stopped.
-func (s Share) become(next nextProgram, state string) error {
+// bequeath returns a file that has the bequest. It and the port stay open through an exec.
+func (s Share) bequeath(state string) (file *os.File, err error) {
 	b := bequest{State: state, Share: s}
 	socket, err := s.Listener.(syscall.Conn).SyscallConn()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if failed := socket.Control(func(fd uintptr) { b.Listener, err = unix.Dup(int(fd)) }); failed != nil || err != nil {
-		return errors.Join(failed, err)
+		return nil, errors.Join(failed, err)
 	}
-	text, err := json.Marshal(b)
+	fd, err := unix.MemfdCreate("bequest", 0)
+	if err != nil {
+		return nil, errors.Join(os.NewSyscallError("memfd_create", err), unix.Close(b.Listener))
+	}
+	file = os.NewFile(uintptr(fd), "the bequest")
+	if err = json.NewEncoder(file).Encode(b); err == nil {
+		_, err = file.Seek(0, io.SeekStart)
+	}
 	if err == nil {
-		err = os.Setenv(bequestVariable, string(text))
+		err = os.Setenv(bequestVariable, strconv.Itoa(fd))
 	}
 	if err != nil {
-		return err
+		return nil, errors.Join(err, file.Close(), unix.Close(b.Listener))
 	}
+	return file, nil
+}
+
+// become is for a host whose instances have stopped. If the next program cannot be run, this one begins anew in its place.
+func (s Share) become(next nextProgram, bequeathed *os.File) error {
+	defer bequeathed.Close()
 	s.Say("changing to " + next.Path)
-	return self.Exec(next.Path, os.Args)
+	s.sayCannotRun(next, self.Exec(next.Path, os.Args))
+	return self.Exec(process.Self, os.Args)
 }
 
 // HasRolled reports whether this process was another program's `rookery host`. It must then call ServeOn.
 func HasRolled() bool { return os.Getenv(bequestVariable) != "" }
 
+func takeBequest() (b bequest, _ error) {
+	fd, err := strconv.Atoi(os.Getenv(bequestVariable))
+	if err != nil {
+		return b, err
+	}
+	file := os.NewFile(uintptr(fd), "the bequest")
+	err = json.NewDecoder(file).Decode(&b)
+	return b, errors.Join(err, file.Close(), os.Unsetenv(bequestVariable))
+}
+
 // ServeOn is Serve, for the share of the program that this process was.
 func ServeOn(ctx context.Context, say func(string)) error {
-	var b bequest
-	if err := errors.Join(json.Unmarshal([]byte(os.Getenv(bequestVariable)), &b), os.Unsetenv(bequestVariable)); err != nil {
+	b, err := takeBequest()
+	if err != nil {
 		return fmt.Errorf("$%s: %w", bequestVariable, err)
 	}
 	c, err := Open(b.State)

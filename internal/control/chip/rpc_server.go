@@ -15,6 +15,7 @@ import (
 
 	"rookery/internal/control/controller"
 
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/release"
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/wait"
@@ -47,7 +48,8 @@ func (o *rpcServer) greeting() greeting {
 		Process: o.process, Here: c.Here, Description: c.Description, Founders: c.Founders, ImageName: c.ImageName, Image: c.Image,
 		Decrees: c.Membership().Decrees(), HostMemory: c.HostMemory, Booted: booted, Filed: c.Filed, Moves: c.Instances().Moves, Mixed: c.MayBeMixed(),
 		JobBase: c.JobBase, Succession: o.succession, Unfilled: c.IsUnfilled(), Weights: c.Weights, Cores: c.HostCores, FounderCores: c.FounderCores,
-		Archive: c.archive, Filler: c.filler, Down: c.processes().IsDown(), HasTurn: c.hasTurn(), Record: c.readRecord(),
+		Archive: c.archive, Filler: c.filler, Down: c.processes().IsDown(), Record: c.readRecord(),
+		HasTurn: statedir.TurnLock.IsHeld(c.State), GivesUp: statedir.GiveUpLock.IsHeld(c.State),
 	}
 }
 

@@ -1,10 +1,12 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -25,6 +27,9 @@ import (
 //
 // Invariant: a host that has recorded a Succession runs no instance of the chips that it ends, ever again. It tells whoever greets it, and
 // a host of such a chip greets those that it does not hear. So a disk that comes back is shut out, even if others come back with it.
+//
+// Invariant: one command at a time gives a chip up and fills the next. Each takes the GiveUpLock of its own folder, which stays through
+// the succession, and then asks the other hosts about theirs. spec/filling is the model.
 
 // A Succession is the end of a chip, and the plan for the next.
 type Succession struct {
@@ -62,6 +67,44 @@ func (c *Chip) isGivenUp() bool {
 	return s.ends(c.Founders)
 }
 
+// BeginGivingUp keeps any other command from giving up this chip or the next, until the result is closed.
+func (c *Chip) BeginGivingUp(ctx context.Context) (io.Closer, error) {
+	held, err := statedir.GiveUpLock.Take(c.State)
+	if errors.Is(err, statedir.ErrLocked) {
+		return nil, errOtherGiveUp("in " + c.State)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.CheckSame(), c.checkOthersDoNotGiveUp(ctx)); err != nil {
+		return nil, errors.Join(err, held.Close())
+	}
+	return held, nil
+}
+
+// CheckGivesUpAlone repeats what BeginGivingUp has checked. A host that did not answer then may do so now.
+func (c *Chip) CheckGivesUpAlone(ctx context.Context) error {
+	return cmp.Or(c.checkOthersDoNotGiveUp(ctx), c.CheckSame())
+}
+
+func (c *Chip) checkOthersDoNotGiveUp(ctx context.Context) error {
+	if len(c.Hosts) == 0 {
+		return nil
+	}
+	others := c.Others(c.Here)
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	return parallel.Each(len(others), max(1, len(others)), func(i int) error {
+		if o, _ := c.peers().askRPCServer(ctx, others[i], rpc{Verb: greet}); o.Greeting.GivesUp { // whichever chip it is in by now
+			return errOtherGiveUp("on host " + c.HostName(others[i]))
+		}
+		return nil
+	})
+}
+
+func errOtherGiveUp(where string) error {
+	return fmt.Errorf("another `rookery give-up` is at work %s, or waits for its answer: let that finish, or end it", where)
+}
+
 // PlanSuccession describes a chip like this one on some of its hosts, whose jobs have greater ids than lastJob.
 func (c *Chip) PlanSuccession(hosts []int, lastJob uint64) (Succession, error) {
 	s, err := readSuccession(c.State)
@@ -91,7 +134,11 @@ func (c *Chip) GiveUp(ctx context.Context, s Succession) (*Chip, error) {
 			return nil, err
 		}
 	}
-	return s.AwaitNext(ctx, c.State)
+	next, err := s.AwaitNext(ctx, c.State)
+	if err == nil && (!next.IsUnfilled() || next.IsFilledAnywhere(ctx)) { // by a command on a host that was out of reach
+		return nil, errors.New("another command has given the chip up meanwhile, and has filled the next")
+	}
+	return next, err
 }
 
 // AwaitNext returns the chip that the hosts found in a state folder, once that is ready.

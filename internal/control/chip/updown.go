@@ -39,6 +39,11 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 	if err := c.MakePrivate(); err != nil {
 		return nil, err
 	}
+	making, err := c.HoldForMaking()
+	if err != nil {
+		return nil, err
+	}
+	defer making.Close()
 	err = c.Exclusively(func() error {
 		if c.HostProcess().PID() != 0 {
 			return fmt.Errorf("%w %s: choose another folder", ErrHostIsThere, c.State)
@@ -87,7 +92,17 @@ func AwaitHost(ctx context.Context, state string) error {
 
 // Up resumes a chip, lifts every fault, and returns when the chip is ready. Hosts are left slow or skewed.
 // If a few disks have failed it says so in its error, and leaves the rest running.
+// The chip then runs until Down, even if somebody had borrowed it.
 func (c *Chip) Up(ctx context.Context) error {
+	if err := c.endLoan(); err != nil {
+		return err
+	}
+	err := c.start(ctx)
+	return cmp.Or(err, c.endLoan()) // of one who found the chip down a moment before this did
+}
+
+// start is Up for a borrower too.
+func (c *Chip) start(ctx context.Context) error {
 	if err := cmp.Or(c.CheckBuild(), c.MakePrivate(), c.processes().CheckInReach()); err != nil {
 		return err
 	}
@@ -114,6 +129,9 @@ func (c *Chip) Up(ctx context.Context) error {
 		}
 	}
 	err := c.Exclusively(func() error {
+		if err := c.checkStillHere(); err != nil {
+			return err
+		}
 		if !wasRunning {
 			c.CountStart()
 		}
@@ -134,6 +152,14 @@ func (c *Chip) Up(ctx context.Context) error {
 		return fmt.Errorf("%w\nthe chip has been resumed all the same: `rookery status %s` shows whether any kernel waits for that instance", err, c.Flags())
 	}
 	return c.downOnFailure(ctx, err)
+}
+
+// checkStillHere is for one that has waited for a lock, during which an upgrade or a give-up may have replaced the chip, or begun to.
+func (c *Chip) checkStillHere() error {
+	if _, err := Open(c.State); err != nil {
+		return err
+	}
+	return cmp.Or(c.CheckSame(), c.CheckBuild())
 }
 
 // liftOutages lifts on every host those faults that can keep the chip from ever being ready.

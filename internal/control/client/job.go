@@ -31,10 +31,10 @@ type Job struct {
 	Args []string
 	// User is who it runs as: see message.Start.
 	User string
-	// Name, In and Copies are as in message.Start. A job that is In another has no folder, volume or root of its own.
-	Name   string
-	In     message.JobID
-	Copies bool
+	// Name, In, Copies and Chore are as in message.Start. A job that is In another has no folder, volume or root of its own.
+	Name          string
+	In            message.JobID
+	Copies, Chore bool
 	// Image, unless it is zero, is a tree of the chip's store that takes the place of the chip's image.
 	Image image.Hash
 	// Env holds KEY=VALUE pairs, which add to or replace PATH, HOME and those of the image.
@@ -271,7 +271,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		s.start.Network = &job.Network.Rules
 	}
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting, job.Detach
-	s.start.TemporaryChip = s.chip.IsTemporary()
+	s.start.TemporaryChip, s.start.Chore = s.chip.IsTemporary(), job.Chore
 	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
 	if job.SaveImage != "" {
 		if err := store.CheckName(job.SaveImage); err != nil {

@@ -4,6 +4,7 @@
 package giveup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,6 +47,11 @@ func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 	if inside, _ := filepath.Rel(c.State, o.Into); filepath.IsLocal(inside) {
 		return fmt.Errorf("%s is in the state folder, which is to be replaced: give --into another", o.Into)
 	}
+	alone, err := c.BeginGivingUp(ctx)
+	if err != nil {
+		return err
+	}
+	defer alone.Close()
 	s, err := readUnfinished(o.Into)
 	// Until the chip has been given up it can run on, and then an earlier salvage is out of date.
 	if errors.Is(err, os.ErrNotExist) || err == nil && slices.Contains(s.Ends, c.Name()) && !c.IsGivenUp(ctx) {
@@ -82,6 +88,9 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 	}
 	if err == nil {
 		err = o.Confirm(losses.String())
+	}
+	if err == nil {
+		losses, err = o.findLossesAgain(ctx, c, again, losses)
 	}
 	if err == nil {
 		err = beginAttempt(o.Into)
@@ -138,9 +147,26 @@ func (o Options) findLosses(ctx context.Context, c *chip.Chip, again bool) (chip
 	losses, err := c.AwaitLosses(ctx, again, o.Say)
 	losses.Refusal = refusal
 	if err == nil && len(losses.Kernels) == 0 {
-		err = fmt.Errorf("no kernel is lost, so there is nothing to give up: see `rookery status %s`", c.Flags())
+		err = errNoLoss(c)
 	}
 	return losses, errors.Join(err, context.Cause(ctx))
+}
+
+// findLossesAgain is for after the question, which may have waited for any time. It fails unless the answer still holds.
+func (o Options) findLossesAgain(ctx context.Context, c *chip.Chip, again bool, confirmed chip.Losses) (chip.Losses, error) {
+	losses, err := c.AwaitLosses(ctx, again, o.Say)
+	switch err = cmp.Or(c.CheckGivesUpAlone(ctx), context.Cause(ctx), err); {
+	case err != nil:
+	case len(losses.Kernels) == 0:
+		err = errNoLoss(c)
+	case slices.ContainsFunc(confirmed.Survivors, func(host int) bool { return !slices.Contains(losses.Survivors, host) }):
+		err = fmt.Errorf("by now %s, so nothing has been changed: run this again", losses)
+	}
+	return losses, err
+}
+
+func errNoLoss(c *chip.Chip) error {
+	return fmt.Errorf("no kernel is lost, so there is nothing to give up: see `rookery status %s`", c.Flags())
 }
 
 func (o Options) record(s chip.Succession) error {

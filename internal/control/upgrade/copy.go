@@ -7,15 +7,29 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"rookery/internal/control/chip/statedir"
+	"rookery/internal/release"
 )
 
-// copyState copies a stopped chip. Nothing is synced, since a copy that outlasts a crash is thrown away.
+// copyChip makes a copy that serves no folder. It would make changes on the host that the old chip knows nothing of.
+func copyChip(ctx context.Context, from, to string) error {
+	if err := copyState(ctx, from, to); err != nil {
+		return err
+	}
+	copied, err := statedir.Open(to)
+	if err != nil || !release.HasRecordsOutside(copied.Build) {
+		return err
+	}
+	return copied.ServeNoFolders()
+}
+
+// copyState copies a stopped chip, but for its list of live folders. Nothing is synced, since a copy that outlasts a crash is thrown away.
 func copyState(ctx context.Context, from, to string) error {
 	names, err := chipNames(from)
 	if err == nil {
 		err = os.Mkdir(to, 0o700)
 	}
-	// With its list of live folders, the copy would serve them, and make changes on the host that the old chip knows nothing of.
 	names = slices.DeleteFunc(names, func(name string) bool { return name == "folders" })
 	if exists(filepath.Join(from, descriptionName)) {
 		names = append(names, descriptionName)

@@ -3,8 +3,11 @@ package upgrade
 import (
 	"bufio"
 	"context"
+	"os"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/control/backup"
 	"rookery/internal/kernel/job/message"
@@ -45,6 +48,16 @@ func (o *oldChip) drain(ctx context.Context) {
 	case <-said:
 	case <-time.After(doorPatience):
 	}
+}
+
+// drainForFourth is chip.DrainHere for the clients of release 0.4.0, which look for a lock on the first byte of the state folder itself.
+func drainForFourth(state string) (end func()) {
+	dir, err := os.Open(state)
+	if err != nil {
+		return func() {} // so they fail while the chip is stopped, as those of earlier releases do
+	}
+	_ = unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Len: 1}) // likewise
+	return func() { dir.Close() }
 }
 
 // startCopyOfIdle has every host run a copy of the old chip, from a moment at which no job had slipped in.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 )
 
 // A heldJob runs until it is let go.
@@ -49,6 +50,23 @@ func TestNewJobsWaitWhileAChipIsDrained(t *testing.T) {
 	check(t, drain.cmd.Process.Kill())
 	s.do("up")
 	late.ends(0, "ran\n")
+}
+
+// Any account can open and lock a folder of the usual mode.
+func TestALockOfTheStateFolderHoldsNoJobUp(t *testing.T) {
+	t.Parallel()
+	s := newChip(t, thisVersion(t))
+	dir, err := os.Open(s.state)
+	check(t, err)
+	defer dir.Close()
+	check(t, syscall.FcntlFlock(dir.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_RDLCK}))
+	same(t, "a job's output", s.start("exec", "--timeout", "1m", "echo", "ran").ends(0), "ran\n")
+	locks := filepath.Join(s.state, statedir.LockFile)
+	check(t, os.Chmod(locks, 0o644)) // as a backup may bring it back
+	s.do("up")
+	info, err := os.Stat(locks)
+	check(t, err)
+	same(t, "the mode of the locks", info.Mode().String(), "-rw-------")
 }
 
 func TestJobsWaitThroughAnUpgrade(t *testing.T) {
@@ -114,10 +132,15 @@ func TestJobsWaitThroughAnUpgradeOfManyHosts(t *testing.T) {
 
 // slipping returns a program that stands for an old release, and starts a job just before it first takes a chip down.
 func slipping(t *testing.T, binary string) string {
+	return standIn(t, binary, fmt.Sprintf(`%q exec "$2" "$3" --detach --name late sleep 8 >/dev/null`, binary))
+}
+
+// standIn returns a program that stands for an old release, and runs some commands just before it first takes a chip down.
+func standIn(t *testing.T, binary, commands string) string {
 	path := filepath.Join(t.TempDir(), "old")
 	script := fmt.Sprintf(`#!/bin/sh
-		if [ "$1" = down ] && mkdir "$0.once" 2>/dev/null; then %q exec "$2" "$3" --detach --name late sleep 8 >/dev/null; fi
-		exec %[1]q "$@"`, binary)
+		if [ "$1" = down ] && mkdir "$0.once" 2>/dev/null; then %s; fi
+		exec %q "$@"`, commands, binary)
 	syscall.ForkLock.RLock() // or a child of another test may have it open for writing as it is run
 	defer syscall.ForkLock.RUnlock()
 	check(t, os.WriteFile(path, []byte(script), 0o700))

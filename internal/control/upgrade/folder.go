@@ -235,11 +235,11 @@ func (f *folder) moveAll(list func(dir string) ([]string, error), from, to strin
 	return errors.Join(hostfile.SyncDir(to), hostfile.SyncDir(from))
 }
 
-// stagedNames lists all in a folder but the description, which a switch copies.
+// stagedNames lists all in a folder but the description, which a switch copies, and the locks, which it leaves.
 func stagedNames(dir string) (names []string, _ error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		if e.Name() != descriptionName {
+		if e.Name() != descriptionName && e.Name() != statedir.LockFile {
 			names = append(names, e.Name())
 		}
 	}
@@ -274,6 +274,14 @@ func (f *folder) checkMovable() error {
 		if unix.Lstat(f.path(name), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR && st.Dev != top.Dev {
 			return fmt.Errorf("%s is a mount point, which an upgrade cannot move: copy the state folder, and upgrade the copy", f.path(name))
 		}
+	}
+	return nil
+}
+
+// checkHasNoChip is for a folder that a restore is to fill.
+func (f *folder) checkHasNoChip() error {
+	if exists(f.path(descriptionName)) || exists(f.path("instances")) || exists(f.path("processes/host.lock")) {
+		return fmt.Errorf("%s already holds all or part of a chip: choose another folder", f.dir)
 	}
 	return nil
 }

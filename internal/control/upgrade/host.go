@@ -57,7 +57,7 @@ func (h *host) perform(ctx context.Context, o order) error {
 	var err error
 	switch o.Do {
 	case copyOld:
-		err = copyState(ctx, h.dir, h.work(copyName))
+		err = copyChip(ctx, h.dir, h.work(copyName))
 	case startCopy:
 		err = h.startCopy(ctx)
 	case dropCopy:
@@ -144,7 +144,7 @@ func (h *host) stopOld(ctx context.Context) error {
 		}
 	}
 	h.Step("stopping the old chip")
-	downErr := h.old.run(ctx, nil, "down") // on many hosts it fails for those that have gone ahead, and only this one matters
+	downErr := h.old.run(context.WithoutCancel(ctx), nil, "down") // on many hosts it fails for those that have gone ahead, and only this one matters
 	if err := h.lockOld(); err != nil {
 		return errors.Join(downErr, err)
 	}

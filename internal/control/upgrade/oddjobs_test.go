@@ -154,11 +154,7 @@ func TestAKernelFullOfJobsIsUpgraded(t *testing.T) {
 	t.Parallel()
 	s := newChip(t, secondVersion(t))
 	s.detach("--via", "0", "--name", "first", "--volume", "v:/v", guest(t), "steps", "make f")
-	s.detach("--via", "0", "--name", "outer", guest(t), "sleep")
-	for range 254 { // which have no files of their own, and so are quick to carry
-		s.detach("--in", "outer", "true")
-	}
-	s.do("kill", "outer")
+	s.fill(1)
 	s = s.with(thisVersion(t))
 	s.do("upgrade")
 	s.hasFile("first:f", "f")

@@ -12,6 +12,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/harness/rig"
+	"rookery/internal/storage/hostfile"
 )
 
 // pointRelease is built from this source with another name, and with other rules for a host's cores.
@@ -200,6 +201,20 @@ func TestAHostKeepsItsProgramIfItCannotRunTheNext(t *testing.T) {
 	check(t, door.Close())
 	upgrade.ends(125, "goes on as it was")
 	hosts[0].says("cannot change to the program")
+	same(t, "a job's output", f.sites[0].do("exec", "echo", "ran"), "ran\n")
+}
+
+// Linux runs no file that is open for writing, and the host finds that out only when its instances have stopped.
+func TestAHostGoesOnIfItsExecFails(t *testing.T) {
+	t.Parallel()
+	f, busy := newFleet(t, 1), filepath.Join(t.TempDir(), "rookery")
+	host := f.serve(thisVersion(t), 0)[0]
+	check(t, shell(`cp "$0" "$1"`, thisVersion(t), busy))
+	writer, err := os.OpenFile(busy, os.O_WRONLY, 0)
+	check(t, err)
+	defer writer.Close()
+	check(t, hostfile.Write(f.sites[0].state+"/processes/next-program", fmt.Appendf(nil, `{"Path": %q, "Build": %q}`, busy, hostfile.BuildOfFile(busy))))
+	host.says("text file busy")
 	same(t, "a job's output", f.sites[0].do("exec", "echo", "ran"), "ran\n")
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -154,7 +155,7 @@ func TestAnUpgradeRemovesNoFileOfTheOperators(t *testing.T) {
 	names, err := os.ReadDir(old.state)
 	check(t, err)
 	for _, e := range names {
-		if name := e.Name(); chip.IsChips(name) == (name == "previous" || name == "notes.txt") {
+		if name := e.Name(); chip.IsChips(name) == (name == "previous" || name == "notes.txt" || name == statedir.LockFile) {
 			t.Errorf("whether %s is the chip's is misjudged", name)
 		}
 	}

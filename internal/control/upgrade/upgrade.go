@@ -3,7 +3,7 @@
 // One that can share the chip only takes the place of its processes (roll.go). Otherwise no log or checkpoint crosses. The old chip is stopped, and its own binary runs a copy of it, which is exported. A new chip
 // is made from that archive in a staging folder, and checked. Only then does it take the old one's place (folder.go).
 //
-// Invariant: until the commit, nothing is done to the old chip but to drain it, and to stop and start it.
+// Invariant: until the commit, nothing is done to the old chip but to drain it, and to stop and start it. Its copy serves no folder.
 //
 // A chip on many hosts is upgraded by one process on each. The first member leads, and the others take its orders (team.go).
 package upgrade
@@ -20,6 +20,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/release"
 	"rookery/internal/storage/hostfile"
 )
@@ -54,6 +55,9 @@ func Run(ctx context.Context, opts Options) error {
 		return err
 	}
 	defer drain.Close()
+	if !release.Shares(c.Build) {
+		defer drainForFourth(f.dir)()
+	}
 	h := &host{Options: opts, folder: f}
 	if f.phase() == inDoubt {
 		if err := h.resolveDoubt(ctx, c); err != nil {
@@ -180,7 +184,7 @@ func (h *host) giveUp(ctx context.Context, cause error) error {
 	if h.manyHosts() {
 		stands = fmt.Sprintf("resume it with `%s host --state %s` and the other flags that it had, such as --chip", h.old.path, h.dir)
 	}
-	if h.old.isRunning() || h.wasUp() && h.old.run(ctx, nil, "up") == nil {
+	if h.wasUp() && h.old.run(ctx, nil, "up") == nil || !h.wasUp() && h.old.isRunning() {
 		stands = "it is up"
 	}
 	if lacksRoom := errors.Is(cause, unix.ENOSPC) || errors.Is(cause, abi.ENOSPC); lacksRoom && exists(h.path(previousName)) {
@@ -217,7 +221,7 @@ func (h *host) conclude(ctx context.Context) error {
 		next = "start `rookery host` as before"
 	} else if h.wasUp() {
 		h.Step("starting the new chip")
-		if err := c.Up(ctx); err != nil {
+		if err := c.Up(context.WithoutCancel(ctx)); err != nil { // jobs wait for it
 			return fmt.Errorf("the chip has been upgraded, but did not start: %w", err)
 		}
 		next = "it is up"
@@ -244,8 +248,24 @@ func Replace(ctx context.Context, state string, contents *backup.File, opts chip
 		return err
 	}
 	defer f.unlock()
-	if setAside == nil && (exists(f.path(descriptionName)) || exists(f.path("instances")) || exists(f.path("processes/host.lock"))) {
-		return errors.Join(fmt.Errorf("%s already holds all or part of a chip: choose another folder", f.dir), f.discardWork())
+	isRestore := setAside == nil
+	making, err := statedir.MakerLock.Take(f.dir)
+	if errors.Is(err, statedir.ErrLocked) {
+		err = fmt.Errorf("another command is making a chip in %s: choose another folder", f.dir)
+	} else if err == nil {
+		defer func() {
+			if isRestore && f.checkHasNoChip() == nil { // the folder is left as it was found
+				os.Remove(making.Name())
+			}
+			making.Close()
+		}()
+	}
+	if err == nil && isRestore {
+		setAside = f.checkHasNoChip // again at the end, since an earlier release takes no such lock
+		err = f.checkHasNoChip()
+	}
+	if err != nil {
+		return errors.Join(err, f.discardWork())
 	}
 	h := &host{Options: Options{Step: step}, folder: f}
 	err = os.RemoveAll(f.work(stagedName))
@@ -264,7 +284,7 @@ func Replace(ctx context.Context, state string, contents *backup.File, opts chip
 	if err == nil {
 		err = f.checkNamesAreFree()
 	}
-	if err == nil && setAside != nil {
+	if err == nil {
 		err = setAside()
 	}
 	if err != nil {

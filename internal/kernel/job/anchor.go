@@ -245,7 +245,8 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 			uncollected++
 		}
 	}
-	if uncollected >= message.MostFinished && !start.Copies { // a copy leaves no result
+	leavesResult := !start.Copies && (!start.Chore || start.Lasting || start.Owner != "")
+	if uncollected >= message.MostFinished && leavesResult {
 		reason := fmt.Sprintf("kernel %d holds the results of %d finished jobs, and takes no new job until there are fewer: "+
 			"see `rookery jobs`, and use `rookery attach` or `rookery kill --discard`", n.ID, uncollected)
 		n.TellClient(from, message.Refused{Status: message.Failure, Reason: reason, Full: true})

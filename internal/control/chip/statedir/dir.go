@@ -11,6 +11,7 @@
 //	given-up/          the states of the chips that have been given up here
 //	image-whole        has the time at which the store last had all of the image
 //	rookery.bin        the program that made the chip, which a later release runs to upgrade it (version.go)
+//	rookery.lock       has the locks of commands, and stays when the chip is replaced (locks.go)
 //	room               has how much of the store's disk was free when the supervisor began
 //	roots/             names the roots that jobs with mounts have had
 //	servers/           has the sockets of the folder servers that clients have started (chip/folder_background.go)
@@ -74,7 +75,7 @@ type Dir struct {
 	Booted int64 `json:"booted,omitempty"`
 	// Fleeting tells the other processes of a chip what IsTemporary tells its owner.
 	Fleeting bool `json:"fleeting,omitempty"`
-	// OwnerServes says that it has no folder server, since its jobs end with the process that owns it.
+	// OwnerServes says that it has no folder server, since its jobs end with the process that owns it, or since it is an upgrade's copy.
 	OwnerServes bool `json:"owner_serves,omitempty"`
 
 	// These are for a chip that has hosts. Here is the place of this one among them, and Founders tells

@@ -3,6 +3,7 @@ package statedir
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -44,12 +45,27 @@ func Open(state string) (*Dir, error) {
 	case errors.Is(damage, fs.ErrNotExist) && hostfile.Exists(filepath.Join(state, GivenUpFolder)):
 		return nil, fmt.Errorf("%w in %s, since `rookery give-up` has not finished: run it again with the same --into, or move %s away to start an empty one",
 			ErrNoSuccessor, state, filepath.Join(state, GivenUpFolder))
+	case errors.Is(damage, fs.ErrNotExist) && MakerLock.IsTaken(state):
+		return nil, errRestoring(state)
 	case errors.Is(damage, fs.ErrNotExist):
 		return nil, noChip
 	case errors.As(damage, new(*fs.PathError)):
 		return nil, damage
 	}
 	return nil, fmt.Errorf("%s is damaged (%w), and has no good copy: restore it, or start a new chip in another folder", filepath.Join(state, "chip.json"), damage)
+}
+
+func errRestoring(state string) error {
+	return fmt.Errorf("%w in %s yet, but another command is restoring one there: wait for that", ErrNoChip, state)
+}
+
+// HoldForMaking keeps any restore out of the folder, while a chip is made there in place.
+func (d *Dir) HoldForMaking() (Held, error) {
+	held, err := MakerLock.Share(d.State)
+	if errors.Is(err, ErrLocked) {
+		err = errRestoring(d.State)
+	}
+	return held, err
 }
 
 const (
@@ -92,6 +108,22 @@ func (d *Dir) mendDescription() error {
 		}
 	}
 	return nil
+}
+
+// ServeNoFolders has a stopped chip run without a folder server from now on. It may be of any release that has OwnerServes.
+func (d *Dir) ServeNoFolders() error {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal([]byte(d.text), &fields); err != nil {
+		return err
+	}
+	delete(fields, "sum")
+	fields["owner_serves"] = json.RawMessage("true")
+	text, err := json.MarshalIndent(fields, "", "  ")
+	if err != nil {
+		return err
+	}
+	text = hostfile.WithSum(text)
+	return errors.Join(hostfile.Write(d.Path(DescriptionCopy), text), hostfile.Write(d.Path("chip.json"), text))
 }
 
 // longestDescription is far more than any chip.json has.
@@ -148,7 +180,11 @@ func (d *Dir) MakePrivate() error {
 	if err := hostfile.MakePrivate(d.State); err != nil {
 		return fmt.Errorf("the state folder: %w", err)
 	}
-	return cmp.Or(hostfile.CheckContents(d.State), d.Store.CheckPrivate(), d.checkUnplanted())
+	if err := cmp.Or(hostfile.CheckContents(d.State), d.Store.CheckPrivate(), d.checkUnplanted()); err != nil {
+		return err
+	}
+	d.keepLockFile()
+	return nil
 }
 
 // checkUnplanted fails if a folder that is about to become a chip's has a link that leads elsewhere. Until now it was a folder
