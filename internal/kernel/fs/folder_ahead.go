@@ -59,9 +59,8 @@ func (g *gateway) listAhead(n *node.Node, dir Ref, after uint64) {
 		return
 	}
 	f.walk.last = n.Now()
-	following := sh.slots.added[sh.firstAfter(after):]
-	for _, added := range following[:min(len(following), pageNames)] {
-		if sl := added.slot; sl != nil && sl.entry.isDir() && asked < leastAhead && g.isDirectory(sl.entry.Inode) && !g.files.Look(sl.entry.Inode).directory.listed {
+	for sl := range sh.slots.added.next(after, pageNames) {
+		if sl.entry.isDir() && asked < leastAhead && g.isDirectory(sl.entry.Inode) && !g.files.Look(sl.entry.Inode).directory.listed {
 			g.list(n, f, sl.entry.Inode, true).ahead = true
 			asked++
 		}
@@ -85,10 +84,11 @@ func (a *lookahead) beneath(dir node.Name, after uint64) {
 		a.names -= int(min(max(file.seen.Version.Size, abi.BlockSize)/sizeOfName, namesAhead))
 		return
 	}
-	following := sh.slots.added[sh.firstAfter(after):]
-	for i := 0; i < len(following) && a.dirs > 0 && a.names > 0; i, a.names = i+1, a.names-1 {
-		sl := following[i].slot
-		if sl == nil || !sl.entry.isDir() || !a.g.isDirectory(sl.entry.Inode) || sl.name[0] == '.' { // few walks go into hidden ones
+	for sl := range sh.slots.added.after(after) {
+		if a.dirs <= 0 || a.names <= 0 {
+			return
+		}
+		if a.names--; !sl.entry.isDir() || !a.g.isDirectory(sl.entry.Inode) || sl.name[0] == '.' { // few walks go into hidden ones
 			continue
 		}
 		if a.dirs--; isCurrent(a.n, &Ref{a.volume, sl.entry.Inode}) {
@@ -104,7 +104,7 @@ func (a *lookahead) beneath(dir node.Name, after uint64) {
 func (g *gateway) offerAhead(n *node.Node, f *folder, dir node.Name) {
 	if sh := part.Of(n).shards.Look(dir); sh != nil && g.isDirectory(dir) {
 		reads := f.walk.reads && f.retention.hasRoomAhead()
-		if g.offer(n, f, dir, sh.slots.added, func(e Entry) bool { return e.isDir() || reads && e.Type == abi.S_IFREG }) {
+		if g.offer(n, f, dir, sh.slots.added.next(0, retainedAtOnce), func(e Entry) bool { return e.isDir() || reads && e.Type == abi.S_IFREG }) {
 			g.send(n, f)
 		}
 	}

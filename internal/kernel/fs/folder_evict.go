@@ -1,7 +1,6 @@
 package fs
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -79,8 +78,6 @@ func (g *gateway) unpack(n *node.Node, f *folder, name node.Name) {
 		d.news.note(number, g.clock)
 	}
 	n.Charge(256 * len(p.entries))
-	sh.slots.added = slices.DeleteFunc(sh.slots.added, func(p position) bool { return p.slot == nil })
-	sh.slots.holes = 0
 	for i := range p.entries {
 		e, at := &p.entries[i], hostName{name, p.entries[i].Name}
 		file := g.recognise(f, &e.Stat)
@@ -98,12 +95,12 @@ func (g *gateway) unpack(n *node.Node, f *folder, name node.Name) {
 		if e.position != 0 { // a listing that is under way must find it where it was
 			sl := sh.slot(n, e.Name)
 			sl.position = e.position
-			sh.slots.added = append(sh.slots.added, position{sl.position, sl})
+			sh.slots.added.add(sl)
 			sh.class(sl.class).size++
 		}
 		g.putName(n, at, g.files.Look(file).entry(file))
 	}
-	slices.SortFunc(sh.slots.added, func(a, b position) int { return cmp.Compare(a.at, b.at) })
+	sh.slots.added.sort()
 	g.noteListed(f, name, 0)
 	g.noteCached(n, name, len(p.entries))
 }
@@ -197,8 +194,8 @@ func (e *eviction) Serve(t *node.Task) (any, error) {
 // recall takes back the directory's names and its files' attributes, which shows who has them open.
 func (e *eviction) recall(t *node.Task, g *gateway) {
 	s, held := part.Of(t.Node), map[node.ID][]node.Name{}
-	for _, added := range s.shards.Look(e.dir).slots.added {
-		if sl := added.slot; sl != nil && g.isEvictable(t.Node, sl.entry.Inode) {
+	for sl := range s.shards.Look(e.dir).slots.added.all() {
+		if g.isEvictable(t.Node, sl.entry.Inode) {
 			line := &s.inodes.Get(sl.entry.Inode).line
 			_ = line.Lock(t) // nobody has the turn
 			for _, holder := range line.Holders() {

@@ -404,9 +404,8 @@ func (sh *shard) grantNeighbours(t *node.Task, v Volume, near *slot, g *grantNam
 // neighbours yields the names that are listed near one, and whose files are at rest.
 func (sh *shard) neighbours(s *state, near *slot) iter.Seq[*slot] {
 	return func(yield func(*slot) bool) {
-		first := sh.firstAfter(near.position-1) / neighbourhood * neighbourhood
-		for _, added := range sh.slots.added[first:min(first+neighbourhood, len(sh.slots.added))] {
-			if sl := added.slot; sl != nil && sl != near && sl.claims == 0 && s.isAtRest(sl.entry.Inode) && !yield(sl) {
+		for sl := range sh.slots.added.block(near, neighbourhood) {
+			if sl != near && sl.claims == 0 && s.isAtRest(sl.entry.Inode) && !yield(sl) {
 				return
 			}
 		}

@@ -216,10 +216,8 @@ func (sh *shard) entry(name string) Entry {
 }
 
 func (sh *shard) names() (names []string) {
-	for _, added := range sh.slots.added {
-		if added.slot != nil {
-			names = append(names, added.slot.name)
-		}
+	for sl := range sh.slots.added.all() {
+		names = append(names, sl.name)
 	}
 	return names
 }

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -95,16 +96,15 @@ func (g *gateway) offerAround(n *node.Node, f *folder, file Ref) {
 	if sl == nil || sl.position == 0 {
 		return
 	}
-	first := sh.firstAfter(sl.position-1) / retainedAtOnce * retainedAtOnce
-	if g.offer(n, f, at.Dir, sh.slots.added[first:], func(e Entry) bool { return e.Type == sl.entry.Type }) {
+	if g.offer(n, f, at.Dir, sh.slots.added.block(sl, retainedAtOnce), func(e Entry) bool { return e.Type == sl.entry.Type }) {
 		if f.walk.reads = f.walk.reads || !sl.entry.isDir(); f.walk.underWay(n) {
 			g.noteWait(n, f, Ref{file.Volume, at.Dir})
 		}
 	}
 }
 
-// offer is for the wanted files among the first of some names of a directory. It reports whether there were any.
-func (g *gateway) offer(n *node.Node, f *folder, dir node.Name, names []position, wanted func(Entry) bool) bool {
+// offer is for the wanted files among some names of a directory. It reports whether there were any.
+func (g *gateway) offer(n *node.Node, f *folder, dir node.Name, names iter.Seq[*slot], wanted func(Entry) bool) bool {
 	if f.name.Sparse || f.mounts == 0 || !f.isPresent() {
 		return false
 	}
@@ -118,8 +118,8 @@ func (g *gateway) offer(n *node.Node, f *folder, dir node.Name, names []position
 		return false
 	}
 	b, offer := new(retainedBatch), foldermsg.Retain{Dir: target.Seen.ID, Path: target.Path}
-	for _, added := range names[:min(len(names), retainedAtOnce)] {
-		if sl := added.slot; sl != nil && wanted(sl.entry) && sl.claims == 0 && g.mayOffer(n, f, sl.entry.Inode) {
+	for sl := range names {
+		if wanted(sl.entry) && sl.claims == 0 && g.mayOffer(n, f, sl.entry.Inode) {
 			b.files = append(b.files, sl.entry.Inode)
 			offer.Files = append(offer.Files, foldermsg.Offered{Name: sl.name, Handle: handleFor(sl.entry.Inode), ID: g.files.Look(sl.entry.Inode).seen.ID})
 		}

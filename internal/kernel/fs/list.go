@@ -124,8 +124,8 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 	if r.Dir.inBase() {
 		p.addTree(s.tree(n, r.Dir.Volume), r.Dir, r.After, view)
 	}
-	for _, added := range sh.slots.added[sh.firstAfter(r.After):] {
-		if added.slot != nil && !p.add(added.at, added.slot.name, added.slot.entry) {
+	for sl := range sh.slots.added.after(r.After) {
+		if !p.add(sl.position, sl.name, sl.entry) {
 			break
 		}
 	}

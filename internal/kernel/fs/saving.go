@@ -26,9 +26,8 @@ func (sh *shard) Settled() bool {
 // are saved, since they tell their own order.
 type slotTable struct {
 	byName  shelf.Map[string, *slot]
-	shadows []*slot    // those that stand in place of a name in the base
-	added   []position // the others that exist, in the order of listing; a removed one leaves a hole
-	holes   int
+	shadows []*slot  // those that stand in place of a name in the base
+	added   sequence // the others that exist
 }
 
 func (st *slotTable) Encode(e *codec.Encoder) { st.byName.Encode(e) }
@@ -43,11 +42,11 @@ func (st *slotTable) order() {
 		if sl.shadow {
 			st.shadows = append(st.shadows, sl)
 		} else if sl.position != 0 {
-			st.added = append(st.added, position{sl.position, sl})
+			st.added.add(sl)
 		}
 	}
 	slices.SortFunc(st.shadows, func(a, b *slot) int { return cmp.Compare(a.order, b.order) })
-	slices.SortFunc(st.added, func(a, b position) int { return cmp.Compare(a.at, b.at) })
+	st.added.sort()
 }
 
 // Loaded ends the loading of a kernel, after its memory's.

@@ -1,8 +1,6 @@
 package fs
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -72,11 +70,6 @@ type slot struct {
 	asked    uint8
 	inBase   bool // the base has such a name, or it is ".."
 	shadow   bool // it is in shadows
-}
-
-type position struct {
-	at   uint64
-	slot *slot
 }
 
 // A class is the names with like suffixes, once one of them has been changed.
@@ -183,10 +176,11 @@ func (sh *shard) put(n *node.Node, sl *slot, e Entry) {
 		// Each shard gives out positions of its own, so that all of them list in one order.
 		sh.last += maxShards - sh.last%maxShards + uint64(shardIndex(n, sl.name))
 		sl.position = sh.last
-		sh.slots.added = append(sh.slots.added, position{sl.position, sl})
+		sh.slots.added.add(sl)
 		c.size++
 	case !e.exists() && sl.position != 0:
-		sh.leaveHole(sl)
+		sh.slots.added.remove(sl)
+		sl.position = 0
 		c.size--
 	}
 	if sl.name != ".." {
@@ -216,21 +210,6 @@ func count(b bool) int {
 	return 0
 }
 
-// firstAfter is the index in added of the first position after at.
-func (sh *shard) firstAfter(at uint64) int {
-	i, _ := slices.BinarySearchFunc(sh.slots.added, at+1, func(p position, at uint64) int { return cmp.Compare(p.at, at) })
-	return i
-}
-
-func (sh *shard) leaveHole(sl *slot) {
-	sh.slots.added[sh.firstAfter(sl.position-1)].slot = nil
-	sl.position = 0
-	if sh.slots.holes++; sh.slots.holes > len(sh.slots.added)/2 {
-		sh.slots.added = slices.DeleteFunc(sh.slots.added, func(p position) bool { return p.slot == nil })
-		sh.slots.holes = 0
-	}
-}
-
 // differences yields the slots in which the shard differs from the base.
 func (sh *shard) differences(yield func(*slot) bool) {
 	for _, sl := range sh.slots.shadows {
@@ -238,11 +217,7 @@ func (sh *shard) differences(yield func(*slot) bool) {
 			return
 		}
 	}
-	for _, p := range sh.slots.added {
-		if p.slot != nil && !yield(p.slot) {
-			return
-		}
-	}
+	sh.slots.added.all()(yield)
 }
 
 func (sh *shard) enter(p phase) {

@@ -199,7 +199,7 @@ func (r *adoptShard) adopt(n *node.Node) *shard {
 	for _, l := range r.Names {
 		sl := sh.slot(n, l.Name)
 		if sl.position = l.Position; sl.position != 0 {
-			sh.slots.added = append(sh.slots.added, position{sl.position, sl})
+			sh.slots.added.add(sl)
 			sh.class(sl.class).size++
 		}
 		sh.put(n, sl, l.Entry)
