@@ -96,6 +96,8 @@ const (
 	KeepDeadDetour Name = "KeepDeadDetour"
 	// RemoveAnyHost removes a lost host, whatever the other disks are like.
 	RemoveAnyHost Name = "RemoveAnyHost"
+	// RemoveOnTrust removes a lost host though a disk that the others rest on may be an old copy.
+	RemoveOnTrust Name = "RemoveOnTrust"
 	// DrainedSeatsAreLost counts a drained host's seats as lost disks.
 	DrainedSeatsAreLost Name = "DrainedSeatsAreLost"
 	// WidenWithoutPhantoms adds two seats to a group in which two of three still commit.

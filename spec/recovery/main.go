@@ -32,6 +32,9 @@
 //     Absent seats count among those, if there is any other.
 //   - A seat that knows a round which its leader has not heard of gives up its log. No good disk may come to that.
 //
+// With -removals the hosts may write one of themselves off, which empties a disk that may be good. They cannot tell an old disk from
+// a good one until its seat votes again. So they may do that only if the disks that are known to be bad would still be few enough with one more.
+//
 // Restarts are unbounded. A bad disk is empty, or an image from any earlier moment. At most
 // half of the seats are bad at a time, each until it is a voter again.
 // A membership change is one step, and Raft is trusted to make it so.
@@ -62,6 +65,7 @@ var variants = map[string]string{
 	"votes-early":     "a seat votes in the new epoch before it holds the recovered log",
 	"no-lineage":      "with -forks: a disk does not know which rounds it comes from",
 	"ahead-is-forked": "with -forks: a log is passed over if it knows a round that most do not",
+	"remove-on-trust": "with -removals: every disk that is not empty is taken for a good one",
 	"two-bad":         "one disk too many is bad: outside the promise",
 }
 
@@ -70,7 +74,7 @@ var (
 	variant                           string
 	maxLog, maxTerm, maxRounds, seats int
 	absent                            int
-	images, forks                     bool
+	images, forks, removals           bool
 )
 
 // entry's round stands for its content. The protocol never looks at it.
@@ -98,6 +102,7 @@ type seat struct {
 	disk
 	image         disk // an old copy that may come back
 	bad           bool
+	emptied       bool // with -removals: it is bad, and knows that
 	voter, leader bool
 	group         entry   // a voter's epoch and term, and the round that made its group
 	round         uint8   // the recovery that this process has answered
@@ -269,6 +274,7 @@ func (s *state) open(r uint8) bool {
 func (s *state) tidy() {
 	for i := range s.s {
 		n := &s.s[i]
+		n.emptied = n.emptied && n.bad
 		if n.acked > 0 && !slices.ContainsFunc(s.s[:], func(l seat) bool { return l.leader && l.group == n.ackedIn }) {
 			n.ackedIn, n.acked = entry{}, 0
 		}
@@ -312,6 +318,7 @@ func check(args []string) search.Result {
 	// This adds a kind of bad disk, and the tests turn it on at small bounds. It is off because it multiplies the states, by a factor
 	// that was not measured. Turn it on after a change to lineages. See journal/bugs/c5-disk-of-an-earlier-chip-wins.md.
 	flags.BoolVar(&forks, "forks", false, "disks of a history that was given up as well")
+	flags.BoolVar(&removals, "removals", false, "hosts that are written off as well")
 	_ = flags.Parse(args) // which exits on an error
 	var start state
 	for i := range seats {

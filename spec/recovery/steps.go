@@ -16,6 +16,7 @@ func next(of *search.Stepper[state]) {
 		x.lead(i)
 		x.recover(i)
 		x.fail(i)
+		x.remove(i)
 	}
 }
 
@@ -218,7 +219,7 @@ func (x stepper) fail(i uint8) {
 		for k, d := range [2]disk{{}, n.image} {
 			tn := &x.begin()[i]
 			tn.leave()
-			if tn.disk, tn.bad = d, true; is("id-from-disk") {
+			if tn.disk, tn.bad, tn.emptied = d, true, removals && k == 0; is("id-from-disk") {
 				tn.voter, tn.group = n.voter, n.group
 			}
 			x.do([2]string{"%d restarts with an empty disk", "%d restarts with its old image"}[k], i, 0, 0, "")
@@ -236,5 +237,20 @@ func (x stepper) fail(i uint8) {
 	if images && !slices.ContainsFunc(x.From.s[:], func(o seat) bool { return o.image != disk{} }) {
 		x.begin()[i].image = n.disk
 		x.do("an image is taken of %d's disk", i, 0, 0, "")
+	}
+}
+
+// remove writes off the host of seat i, which starts elsewhere.
+func (x stepper) remove(i uint8) {
+	n := &x.From.s[i]
+	bad := 1 + x.From.count(func(o *seat) bool { return o != n && o.emptied })
+	if x.From.count(func(o *seat) bool { return o != n && !o.emptied && !o.voter }) > 0 && !is("remove-on-trust") {
+		bad++
+	}
+	if removals && bad <= others() {
+		tn := &x.begin()[i]
+		tn.leave()
+		tn.disk, tn.bad, tn.emptied = disk{}, true, true
+		x.do("%d's host is removed", i, 0, 0, "")
 	}
 }

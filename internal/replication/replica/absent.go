@@ -61,7 +61,6 @@ func (g *group) absentSeats() (seats []int) {
 }
 
 // mayGoOn reports whether the answers of a pass are sure to include a good copy of all that is committed, as far as absent seats go.
-// The disks of one host may all be old together, if it is one of several.
 func (g *group) mayGoOn() bool {
 	if len(g.round.leftOut) == 0 {
 		return true
@@ -71,17 +70,27 @@ func (g *group) mayGoOn() bool {
 	}
 	l, reports := g.n.cfg.Layout, g.seatedReports()
 	seats, forks := l.Seats(g.kernel), forksAmong(reports)
-	for old := range reports {
-		bad := 0
-		for seat, r := range reports {
-			alike := seat == old || l.Hosts > 1 && l.HostOf(seats[seat]) == l.HostOf(seats[old])
-			if alike || r.doubt != "" || slices.Contains(forks, r) {
-				bad++
-			}
-		}
-		if bad > len(reports)/2 && !failpoint.On(failpoint.LeaveOutAnySeat) {
-			return false
+	var unproven []int
+	for seat, r := range reports {
+		if r.doubt == "" && !slices.Contains(forks, r) {
+			unproven = append(unproven, seats[seat])
 		}
 	}
-	return true
+	return l.bearsAnOldDisk(g.kernel, len(reports)-len(unproven), unproven) || failpoint.On(failpoint.LeaveOutAnySeat)
+}
+
+// bearsAnOldDisk reports whether so many bad disks of a kernel would be no majority with an old one, which some of the unproven
+// instances may have. The disks of one host may all be old together, if it is one of several.
+func (l Layout) bearsAnOldDisk(kernel, bad int, unproven []int) bool {
+	most := 0
+	for _, old := range unproven {
+		alike := 0
+		for _, id := range unproven {
+			if id == old || l.Hosts > 1 && l.HostOf(id) == l.HostOf(old) {
+				alike++
+			}
+		}
+		most = max(most, alike)
+	}
+	return bad+most <= len(l.Seats(kernel))/2
 }

@@ -163,6 +163,8 @@ func (g *group) appendOwn(e *pb.Entry) {
 			cfg.Host.Flush()
 		}
 		g.store.Flush()
+	} else {
+		t.writeAt = min(t.writeAt, g.n.now+mostSpared)
 	}
 	t.scheduleChores()
 }

@@ -16,7 +16,8 @@ import (
 //   - Every frame between instances has its sender's version of the Layout, and counts only for a Node with the same. So
 //     once a seat's new holder has been admitted, the old one has no majority to talk to.
 //   - The files of a seat are named for its tenure. So a seat that comes back to an instance never finds an old disk.
-//   - A lost host's seats begin with a disk that is known to be bad. Census.Permits keeps those a minority.
+//   - A lost host's seats begin with a disk that is known to be bad. Census.Permits keeps those a minority, also if a seat that has not voted
+//     since its process began has an old disk. So a removal never does what a recovery would refuse (absent.go). spec/recovery checks that, with -removals.
 //   - A planned move must not use up the one bad disk that a group can bear. So the seat is first vacated, and keeps its
 //     disk and its vote. Only when the others are seen to hold all that is committed does it move, and then its empty disk lacks nothing.
 
@@ -161,6 +162,8 @@ type Seating struct {
 	// and whose vacant seats may move.
 	Sound   []int `json:"sound,omitempty"`
 	Covered []int `json:"covered,omitempty"`
+	// Unproven lists those of the Sound for which this process has no vote yet. Their disks may be old copies.
+	Unproven []int `json:"unproven,omitempty"`
 	// Behind lists those whose seats have yet to catch up, and LacksRoom says that one of them finds no room for that.
 	Behind    []int `json:"behind,omitempty"`
 	LacksRoom bool  `json:"lacks_room,omitempty"`
@@ -182,6 +185,9 @@ func (n *Node) seating() Seating {
 		}
 		if g.store.Doubt == "" && !g.store.HasRotted() && g.chunkTrouble() == "" && !n.journal.Spoilt() {
 			s.Sound = append(s.Sound, g.kernel)
+			if !g.mayVote() || !g.members.votes(g.id) {
+				s.Unproven = append(s.Unproven, g.kernel)
+			}
 		}
 		if log := g.store.Log; n.cfg.Layout.Keepers() == 0 {
 			s.Held[g.kernel] = log.Size + log.Base.Size + log.Base.ChunkBytes
@@ -275,6 +281,7 @@ func (c Census) Permits(l Layout, change Change) bool {
 	stranded, isCramped := change.Stranded.seats(), c.cramped(l)
 	for kernel := range l.Kernels {
 		seats, bad, lost, up, covered, cramped := l.Seats(kernel), 0, 0, 0, false, false
+		var unproven []int
 		for _, id := range seats {
 			s := tells(id)
 			covered = covered || slices.Contains(s.Seating.Covered, kernel)
@@ -286,6 +293,8 @@ func (c Census) Permits(l Layout, change Change) bool {
 				lost++
 			} else if !slices.Contains(s.Seating.Sound, kernel) {
 				bad, cramped = bad+1, cramped || isCramped[id]
+			} else if slices.Contains(s.Seating.Unproven, kernel) && !failpoint.On(failpoint.RemoveOnTrust) {
+				unproven = append(unproven, id)
 			}
 		}
 		switch change.Kind {
@@ -294,7 +303,7 @@ func (c Census) Permits(l Layout, change Change) bool {
 			if cramped && !change.Fits { // half of the seats can recover, but make no quorum until one more has a copy
 				most = (len(seats) - 1) / 2
 			}
-			if lost > 0 && lost+bad > most && !failpoint.On(failpoint.RemoveAnyHost) {
+			if lost > 0 && (lost+bad > most || !l.bearsAnOldDisk(kernel, lost+bad, unproven)) && !failpoint.On(failpoint.RemoveAnyHost) {
 				return false
 			}
 		case PlanAdd, PlanRemove, PlanLevel, PlanWiden, PlanNarrow:

@@ -19,7 +19,9 @@ const (
 	hedge = 4 * millisecond
 	// syncHedge is that for a leader whose way out is to sync its own disk. If all do so whenever the keepers are a little
 	// late, the keepers' syncs queue behind theirs, and stay late for good.
-	syncHedge    = 50 * millisecond
+	syncHedge = 50 * millisecond
+	// mostSpared is how long a leader leaves an entry off its own disk.
+	mostSpared   = second
 	maxHeldBytes = 256 << 10
 	// mostBehind is how many committed entries a keeper may owe an answer for, and still be waited for.
 	mostBehind = 1
@@ -77,6 +79,7 @@ type tracker struct {
 	hurryAt  int64
 	expected uint64 // the last index that hurryAt was set for
 	choresAt int64
+	writeAt  int64  // when the leader writes what it has spared its disk
 	released uint64 // the last index as of the last chores, which all have had time to acknowledge
 	// retries counts the heartbeats since every backup was last up to date, and RetryAt is the next.
 	retries  int
@@ -97,7 +100,7 @@ type tracker struct {
 func newTracker(g *group) tracker {
 	t := tracker{g: g, n: g.n, term: g.term}
 	t.listBackups()
-	t.changing, t.hurryAt, t.choresAt = g.store.Log.LastIndex()+1, never, t.n.now+choresEvery
+	t.changing, t.hurryAt, t.writeAt, t.choresAt = g.store.Log.LastIndex()+1, never, never, t.n.now+choresEvery
 	t.noteCheckpoint(true)
 	return t
 }
@@ -270,7 +273,7 @@ func (t *tracker) step(idle bool) (chores bool) {
 			}
 		}
 	}
-	if urgent && t.onDisks() < g.store.Log.LastIndex() && g.store.Flush() {
+	if (t.n.fire(&t.writeAt) || urgent && t.onDisks() < g.store.Log.LastIndex()) && g.store.Flush() {
 		t.n.again = true
 	}
 	return chores

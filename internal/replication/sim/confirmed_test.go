@@ -159,3 +159,21 @@ func TestJournalStaysLevel(t *testing.T) {
 	s.expectCount(client, 1001)
 	s.expectCount(s.attach(1, 1), 2)
 }
+
+// The keepers are prompt, so only the passing of time has the leader write.
+func TestASparedDiskSoonHasAllEntries(t *testing.T) {
+	t.Parallel()
+	s := begin(t, sim.Options{Kernels: 8})
+	client := s.attach(0, 0)
+	for range 20 {
+		s.call(client, toy.Job{})
+	}
+	s.must(s.RunFor(1100 * time.Millisecond))
+	s.each(s.LosePower)
+	all := s.Salvage()[0].Entries
+	s.Wipe(keeperA)
+	s.Wipe(keeperB)
+	if own := s.Salvage()[0].Entries; own != all {
+		t.Errorf("the leader's disk has %d entries of %d", own, all)
+	}
+}

@@ -98,7 +98,15 @@ func TestAHostIsKeptThoughNoSeatWasRefusedRoom(t *testing.T) {
 			for host := range third {
 				s.Occupy(host, 0)
 			}
-			for ; next >= third; next-- {
+			if restart { // any disk that is left may be an old copy, so only a machine in its place lets them go on
+				if s.must(s.RunFor(time.Minute)); s.Change(replica.Change{Kind: replica.Lose, Host: third}) {
+					t.Fatal("the host has been removed, though a recovery would not do without it")
+				}
+				s.LoseHost(third, true)
+				s.Occupy(third, 0)
+				s.MendHost(third)
+			}
+			for ; !restart && next >= third; next-- {
 				s.change(replica.Lose, next)
 			}
 			s.must(s.RunUntil(s.Whole))

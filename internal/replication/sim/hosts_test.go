@@ -213,3 +213,38 @@ func TestAHostIsLostWhileAFourthIsPlanned(t *testing.T) {
 		s.must(l.finish())
 	})
 }
+
+// A recovery does not go on without the late host, so a removal must not do that for it.
+func TestALateHostIsWaitedForBesideAnOldDisk(t *testing.T) {
+	t.Parallel()
+	eachSeedAtOnce(t, 14, func(t *testing.T, seed uint64) {
+		opts := onHosts(seed)
+		opts.Hosts, opts.Unsynced = max(opts.Hosts, 4), false
+		s, l := beginOnHosts(t, opts)
+		defer s.Close()
+		seats := s.Layout().Seats(0)
+		old, late := s.Layout().HostOf(seats[1]), s.Layout().HostOf(seats[2])
+		if len(seats) > 3 { // they bear one more bad disk
+			s.LoseHost(s.Layout().HostOf(seats[3]), true)
+		}
+		s.must(s.RunFor(time.Second))
+		putBack := s.ImageHost(old)
+		s.must(s.RunFor(time.Second))
+		for h := range opts.Hosts {
+			s.LoseHost(h, false)
+		}
+		putBack()
+		for h := range opts.Hosts {
+			if h != late {
+				s.MendHost(h)
+			}
+		}
+		for range 6 {
+			if s.must(s.RunFor(5 * time.Second)); s.Change(replica.Change{Kind: replica.Lose, Host: late}) {
+				t.Fatal("it was removed")
+			}
+		}
+		s.MendHost(late)
+		s.must(l.finish())
+	})
+}
