@@ -1,4 +1,4 @@
 package release
 
 // Name is the release that this source is, or leads up to.
-const Name = "0.4.0"
+const Name = "0.5.0"

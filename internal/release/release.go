@@ -26,7 +26,10 @@ const Second = "0.2.0"
 // Third is the release whose `export` knew a job's volumes only by name.
 const Third = "0.3.0"
 
-// Version is Name, a hash of the source inside the line, and one of the rest, as in 0.4.0+5f3a9c0e12d47b86.0b1bbdee.
+// Fourth is the release whose replays could diverge in a live folder.
+const Fourth = "0.4.0"
+
+// Version is Name, a hash of the source inside the line, and one of the rest, as in 0.5.0+5f3a9c0e12d47b86.0b1bbdee.
 var Version = sync.OnceValue(func() string {
 	inside, outside, err := hashSource(rookery.Source)
 	if err != nil {
@@ -81,6 +84,9 @@ func IsSecond(version string) bool { return strings.HasPrefix(version, Second+"+
 
 // IsThird reports whether it comes from release Third.
 func IsThird(version string) bool { return strings.HasPrefix(version, Third+"+") }
+
+// IsFourth reports whether it comes from release Fourth.
+func IsFourth(version string) bool { return strings.HasPrefix(version, Fourth+"+") }
 
 // Drains reports whether it comes from a release that has `rookery drain`.
 func Drains(version string) bool { return !IsFirst(version) && !IsSecond(version) && !IsThird(version) }

@@ -138,6 +138,9 @@ func (h *host) stopOld(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	if err := h.old.saveKernels(ctx, h.work()); err != nil {
+		return err
+	}
 	if running && !h.manyHosts() {
 		if err := hostfile.Write(h.work(wasUpName), nil); err != nil {
 			return err

@@ -99,7 +99,11 @@ func (o *oldChip) isRunning() bool { return hasProcesses(o.chip.State) }
 
 // command prepares one of the old binary's commands. It ends with this process, and Ctrl-C reaches it only through ctx.
 func (o *oldChip) command(ctx context.Context, name string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, o.path, slices.Concat(strings.Fields(name), []string{"--state", o.chip.State}, args)...)
+	return o.bareCommand(ctx, slices.Concat(strings.Fields(name), []string{"--state", o.chip.State}, args)...)
+}
+
+func (o *oldChip) bareCommand(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, o.path, args...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = 10 * time.Second

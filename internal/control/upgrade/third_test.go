@@ -9,7 +9,9 @@ import (
 // thirdVersion is 0.3.0.
 var thirdVersion = builtAt("6d5399bb", ".")
 
-func TestEverythingOfTheThirdReleaseOpens(t *testing.T) {
+func TestEverythingOfTheThirdReleaseOpens(t *testing.T) { testEverythingOpens(t, thirdVersion) }
+
+func testEverythingOpens(t *testing.T, version func(*testing.T) string) {
 	t.Parallel()
 	for name, carry := range map[string]func(*testing.T, furnished) furnished{
 		"chip": func(t *testing.T, old furnished) furnished {
@@ -30,7 +32,7 @@ func TestEverythingOfTheThirdReleaseOpens(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			old := furnish(t, thirdVersion(t))
+			old := furnish(t, version(t))
 			want := old.everything()
 			now := carry(t, old)
 			now.prune()

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -186,6 +187,9 @@ func (h *host) giveUp(ctx context.Context, cause error) error {
 	}
 	if h.wasUp() && h.old.run(ctx, nil, "up") == nil || !h.wasUp() && h.old.isRunning() {
 		stands = "it is up"
+	}
+	if strings.Contains(cause.Error(), haltWords) {
+		stands = fmt.Sprintf("`%s give-up --state %s --into NEW-FOLDER` saves all that is left of it, names what is not, and makes a chip that can be upgraded", h.old.path, h.dir)
 	}
 	if lacksRoom := errors.Is(cause, unix.ENOSPC) || errors.Is(cause, abi.ENOSPC); lacksRoom && exists(h.path(previousName)) {
 		stands += fmt.Sprintf(". Removing %s, the chip before that, would make room", h.path(previousName))

@@ -41,6 +41,14 @@ func main() {
 		fmt.Print(extentsOf(must(os.Open(args[0]))))
 	case "write":
 		write(args[0], args[1])
+	case "read-all":
+		for _, e := range must(os.ReadDir(".")) {
+			must(os.ReadFile(e.Name()))
+		}
+	case "remove":
+		for _, name := range args {
+			check(os.Remove(name))
+		}
 	case "link":
 		for _, name := range args[1:] {
 			check(os.Link(args[0], name))
