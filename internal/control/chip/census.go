@@ -44,6 +44,9 @@ const (
 	// siftAsItIs and tellFound are the steps of findNeeds, which saves and drops nothing.
 	siftAsItIs censusStep = "sift"
 	tellFound  censusStep = "tell"
+
+	// rest is no part of a census, and its caller's only step: see rest.go.
+	rest censusStep = "rest"
 )
 
 // A censusMessage asks for a step, or answers that.
@@ -152,10 +155,6 @@ func (c *Chip) FreeUnneeded(ctx context.Context) (freed int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	layout := c.Layout()
-	members := layout.Members()
-	if len(c.Hosts) == 0 {
-		members = []int{c.Here}
-	}
 	var hosts []party
 	do := func(step censusMessage, of []party) (sum censusMessage) {
 		if step.Version = layout.Version(); err == nil {
@@ -164,7 +163,7 @@ func (c *Chip) FreeUnneeded(ctx context.Context) (freed int64, err error) {
 		return sum
 	}
 	files := store.Needs{}
-	for _, host := range members { // in order, so that of two censuses one gets them all
+	for _, host := range c.censusHosts() { // in order, so that of two censuses one gets them all
 		p, failure := c.callForCensus(ctx, host)
 		if failure != nil {
 			return 0, failure
@@ -183,6 +182,13 @@ func (c *Chip) FreeUnneeded(ctx context.Context) (freed int64, err error) {
 	needed.Add(first.Files)
 	freed = do(censusMessage{Step: dropRest, Files: needed}, hosts).Freed
 	return freed, err
+}
+
+func (c *Chip) censusHosts() []int {
+	if len(c.Hosts) == 0 {
+		return []int{c.Here}
+	}
+	return c.Layout().Members()
 }
 
 func (c *Chip) callForCensus(ctx context.Context, host int) (party, error) {

@@ -51,6 +51,10 @@ func (c *Chip) sieveFile() string { return c.Path("sieve") }
 func (h *hostCensus) do(ctx context.Context, step censusMessage) (answer censusMessage, err error) {
 	c := h.chip
 	switch {
+	case step.Step == rest:
+		if err = h.meetInstances(ctx); err != nil {
+			return answer, err
+		}
 	case step.Version != c.Layout().Version():
 		return answer, errors.New("the chip's hosts are changing")
 	case (h.review == nil) != (step.Step == listFiles):

@@ -30,6 +30,7 @@ type instanceCensus struct {
 	engine riscv.Engine
 
 	census *replica.FileCensus
+	rests  *replica.Node // once its kernels have been told to
 	sieve  sieve.Sieve
 	// heard belongs to the Node's goroutine.
 	saved, heard sieve.Found
@@ -43,6 +44,9 @@ func (c *Chip) takePartAsInstance(ctx context.Context, caller *os.File, on insta
 }
 
 func (i *instanceCensus) end() {
+	if i.rests != nil {
+		i.on(func(n *replica.Node) { n.Rest(false) })
+	}
 	if i.census != nil {
 		i.on(func(*replica.Node) { i.census.End() })
 	}
@@ -54,6 +58,9 @@ func (i *instanceCensus) end() {
 }
 
 func (i *instanceCensus) do(ctx context.Context, step censusMessage) (answer censusMessage, err error) {
+	if step.Step == rest {
+		return answer, i.rest(ctx)
+	}
 	if (i.census == nil) != (step.Step == saveFirst || step.Step == siftAsItIs) {
 		return answer, fmt.Errorf("a census cannot %s now", step.Step)
 	}

@@ -185,8 +185,13 @@ func (c *Chip) Down(ctx context.Context) error {
 	return c.takeDown(ctx, func(context.Context, int) error { return nil })
 }
 
-// DownAndWait is Down, and returns when the hosts' ports are free.
-func (c *Chip) DownAndWait(ctx context.Context) error { return c.takeDown(ctx, c.awaitPort) }
+// DownAndWait is Down, but first has the kernels saved, and returns when the hosts' ports are free.
+func (c *Chip) DownAndWait(ctx context.Context) error {
+	resting, end := context.WithCancel(ctx)
+	defer end()
+	c.rest(resting)
+	return c.takeDown(ctx, c.awaitPort)
+}
 
 // awaitPort returns when a host that has been taken down answers no more, or has been started again.
 func (c *Chip) awaitPort(ctx context.Context, host int) error {

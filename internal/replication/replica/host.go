@@ -49,6 +49,8 @@ type Config struct {
 	// even if it is dear.
 	MaxReplay time.Duration
 	MaxLog    int64
+	// Rehearse, if it is not 0, has a busy kernel saved so often, and its log replayed each time: see rehearsal.go.
+	Rehearse time.Duration
 	// LogRoom, if it is not 0, is how much more of the host's memory a log may take, where that saves checkpoints.
 	LogRoom int64
 	// AbsentAfter, if it is not 0, is how long a recovery waits for a seat that it can do without. Only speed depends on it.

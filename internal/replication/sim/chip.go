@@ -72,9 +72,9 @@ type Options struct {
 	MaxLog int64
 	// ChunkScrub is replica.Config's.
 	ChunkScrub int64
-	// LogRoom and AbsentAfter are replica.Config's.
-	LogRoom     int64
-	AbsentAfter time.Duration
+	// LogRoom, AbsentAfter and Rehearse are replica.Config's.
+	LogRoom               int64
+	AbsentAfter, Rehearse time.Duration
 	// Capacity, if set, is the size of a disk that each host's instances share.
 	Capacity int64
 	// HostMemory, unless it is 0, is how much the machines of each host may hold.

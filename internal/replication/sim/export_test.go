@@ -184,3 +184,14 @@ func (c *Chip) Narrow(bytesEachSecond int64, queue time.Duration, ids ...int) {
 
 // NarrowBytes counts those that have crossed it.
 func (c *Chip) NarrowBytes() int64 { return c.net.narrowBytes }
+
+// Rest begins or ends the rest of all kernels, and returns whether they have all come to it.
+func (c *Chip) Rest(rests bool) (hasRested func() bool) {
+	for _, in := range c.instances {
+		in.process.node.Rest(rests)
+		in.process.stepSoon()
+	}
+	return func() bool {
+		return !slices.ContainsFunc(c.instances, func(in *instance) bool { return !in.process.node.HasRested() })
+	}
+}

@@ -55,7 +55,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 		Mode: c.mode(), Boot: in.boot(),
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, ChunkScrub: c.opts.ChunkScrub, LogRoom: c.opts.LogRoom, Observer: &c.history,
-		FarApart: c.opts.FarApart, AbsentAfter: c.opts.AbsentAfter,
+		FarApart: c.opts.FarApart, AbsentAfter: c.opts.AbsentAfter, Rehearse: c.opts.Rehearse,
 		Crowd: func() int { return c.opts.Crowd },
 		Date:  func() (int64, int64, bool) { return int64(in.skew), int64(in.skew), true },
 	}
