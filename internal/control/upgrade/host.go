@@ -57,7 +57,7 @@ func (h *host) perform(ctx context.Context, o order) error {
 	var err error
 	switch o.Do {
 	case copyOld:
-		err = copyState(ctx, h.dir, h.work(copyName))
+		err = copyChip(ctx, h.dir, h.work(copyName))
 	case startCopy:
 		err = h.startCopy(ctx)
 	case dropCopy:
@@ -138,13 +138,16 @@ func (h *host) stopOld(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	if err := h.old.saveKernels(ctx, h.work()); err != nil {
+		return err
+	}
 	if running && !h.manyHosts() {
 		if err := hostfile.Write(h.work(wasUpName), nil); err != nil {
 			return err
 		}
 	}
 	h.Step("stopping the old chip")
-	downErr := h.old.run(ctx, nil, "down") // on many hosts it fails for those that have gone ahead, and only this one matters
+	downErr := h.old.run(context.WithoutCancel(ctx), nil, "down") // on many hosts it fails for those that have gone ahead, and only this one matters
 	if err := h.lockOld(); err != nil {
 		return errors.Join(downErr, err)
 	}
