@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -55,7 +56,9 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 	if err := f.noteHiddenRoot(ctx, c); err != nil {
 		return err
 	}
+	args := map[message.JobID][]string{}
 	for j := first; j != nil; {
+		args[message.JobID(j.Id)] = asStrings(j.Args)
 		if err := f.importJob(ctx, c, j, r); err != nil {
 			return fmt.Errorf("job %d: %w", j.Id, err)
 		}
@@ -70,6 +73,9 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 	jobs, err := e.Source.Jobs(ctx)
 	if err == nil {
 		jobs = slices.DeleteFunc(jobs, func(j message.Job) bool { return !IsImported(c, j.ID) })
+		for i, j := range jobs {
+			jobs[i].Args = unabridged(j.Args, args[j.ID])
+		}
 		_, err = e.readJobs(ctx, jobs, make([]Stamps, len(jobs)), used, got)
 	}
 	if err == nil {
@@ -79,6 +85,15 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 		return fmt.Errorf("checking the new chip against the archive: %w", err)
 	}
 	return nil
+}
+
+// unabridged returns whole if listed is a beginning of that, or else listed. The more jobs a kernel has, the shorter it lists their arguments.
+func unabridged(listed, whole []string) []string {
+	last := len(listed) - 1
+	if last >= 0 && last < len(whole) && slices.Equal(listed[:last], whole[:last]) && strings.HasPrefix(whole[last], listed[last]) {
+		return whole
+	}
+	return listed
 }
 
 // noteHiddenRoot tells the user if another image than the exported chip's hides files that the archive has in /root.
@@ -119,7 +134,7 @@ func (f *File) importSettings(ctx context.Context, c *chip.Chip) error {
 // importFiles returns the first job, if there is one.
 func importFiles(ctx context.Context, c *chip.Chip, volumes []string, r *archive.Reader, count int) (first *archive.Job, _ error) {
 	err := runImportProxy(ctx, c, volumes, func(p *chipfiles.Proxy) error {
-		w, err := chipfiles.NewWriter(p, c.Kernels())
+		w, err := chipfiles.NewWriter(p, spreadOn(c, count))
 		counted := chipfiles.CountingSink(w, "writing", count)
 		for err == nil {
 			var next proto.Message
@@ -133,6 +148,14 @@ func importFiles(ctx context.Context, c *chip.Chip, volumes []string, r *archive
 		return err
 	})
 	return first, err
+}
+
+func spreadOn(c *chip.Chip, files int) *chipfiles.Spread {
+	memory := make([]uint64, c.Kernels())
+	for kernel := range memory {
+		memory[kernel] = uint64(c.Core(kernel).Memory)
+	}
+	return chipfiles.NewSpread(memory, files)
 }
 
 // runImportProxy is withProxy for a chip that has yet to get its volumes.

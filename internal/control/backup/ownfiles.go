@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -208,7 +209,7 @@ func (f *File) makeView(ctx context.Context, c *chip.Chip, l link, id message.Jo
 				return err
 			}
 		}
-		w := chipfiles.NewViewWriter(p, c.Kernels(), base)
+		w := chipfiles.NewViewWriter(p, spreadOn(c, math.MaxInt), base)
 		if err := cmp.Or(copyFiles(w.Put), w.Close()); err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func (c *Chip) UpToStay(ctx context.Context) error {
 	if err := c.Up(ctx); err != nil {
 		return err
 	}
-	if err := c.awaitSettled(ctx); err != nil {
+	if err := c.awaitSettled(ctx); err != nil || c.User() != "" { // only the administrator can have the disks read back
 		return err
 	}
 	if err := cmp.Or(c.verifyCopies(ctx), c.verifyDisks(ctx)); err != nil { // a file that is beyond repair must not keep the logs from being mended

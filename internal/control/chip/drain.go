@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,11 +88,23 @@ func (d Drain) AwaitStarts(ctx context.Context) error {
 	return wait.Until(ctx, func() bool { return !d.SeesOther(statedir.DoorLock) })
 }
 
+// drainForAll is DrainHere for one who drains every host. The host tells of that in its greeting.
+func (c *Chip) drainForAll() (Drain, error) {
+	own, err := DrainHere(c.State)
+	if err != nil {
+		return own, err
+	}
+	if err := own.ShareAlso(statedir.DrainerLock); err != nil {
+		return own, errors.Join(err, own.Close())
+	}
+	return own, nil
+}
+
 // Drain has new jobs wait on every host until ctx is done. It returns when those that were let in before have started,
-// on all hosts that answer. It goes on calling the others.
+// on all hosts that answer. It goes on calling the others, and those that are added.
 func (c *Chip) Drain(ctx context.Context) error {
 	if !c.IsOutside() {
-		own, err := DrainHere(c.State)
+		own, err := c.drainForAll()
 		if err != nil {
 			return err
 		}
@@ -100,16 +113,47 @@ func (c *Chip) Drain(ctx context.Context) error {
 			return err
 		}
 	}
-	var untried sync.WaitGroup
-	for host := range c.Instances().Hosts {
-		if host == c.Here || !c.Membership().Concerns(host) {
-			continue
+	called := map[int]bool{c.Here: true}
+	callNew := func() *sync.WaitGroup {
+		var untried sync.WaitGroup
+		for host := range c.Instances().Hosts {
+			if !called[host] && c.Membership().Concerns(host) {
+				called[host] = true
+				untried.Add(1)
+				go c.keepDrained(ctx, host, sync.OnceFunc(untried.Done))
+			}
 		}
-		untried.Add(1)
-		go c.keepDrained(ctx, host, sync.OnceFunc(untried.Done))
+		return &untried
 	}
-	untried.Wait()
+	callNew().Wait()
+	go func() {
+		for len(c.Hosts) > 0 && wait.Sleep(ctx, time.Second) {
+			if c.IsOutside() {
+				c.peers().catchUp(ctx)
+			}
+			callNew()
+		}
+	}()
 	return context.Cause(ctx)
+}
+
+// joinDrain is for a host that is about to start its instances, and has heard some greetings. Whoever drains the chip has yet to call it,
+// so it keeps its own door shut for as long as another host tells of that, or until ctx is done.
+func (c *Chip) joinDrain(ctx context.Context, heard []greeting) error {
+	isDrained := func(g greeting) bool { return g.Drained }
+	if !slices.ContainsFunc(heard, isDrained) {
+		return nil
+	}
+	own, err := DrainHere(c.State)
+	if err != nil {
+		return err
+	}
+	go func() {
+		defer own.Close()
+		for wait.Sleep(ctx, controller.HeartbeatEvery) && !own.SeesOther(statedir.DrainerLock) && c.anyMember(ctx, isDrained) {
+		}
+	}()
+	return nil
 }
 
 func (c *Chip) keepDrained(ctx context.Context, host int, tried func()) {
@@ -160,7 +204,7 @@ func (c *Chip) serveLock(ctx context.Context, conn net.Conn, v verb, st *control
 		}
 		defer door.Close()
 	} else {
-		own, err := DrainHere(c.State)
+		own, err := c.drainForAll()
 		if err != nil {
 			return err
 		}

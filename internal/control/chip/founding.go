@@ -61,6 +61,8 @@ type greeting struct {
 	Down bool
 	// HasTurn says that it is about to roll, or does (roll.go).
 	HasTurn bool `json:",omitempty"`
+	// Drained says that a command drains the whole chip, and has reached this host (drain.go).
+	Drained bool `json:",omitempty"`
 	// GivesUp says that a `give-up` is at work in its folder (succession.go).
 	GivesUp bool `json:",omitempty"`
 	// Record is its store's, of revoked keys.

@@ -265,8 +265,9 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 		said = what
 	}
 	var flags []string
+	var heard []greeting
 	if c.Founders != nil {
-		if _, _, err = o.greetAll(ctx); err == nil {
+		if heard, _, err = o.greetAll(ctx); err == nil {
 			err = c.awaitUnmixed(ctx, waiting)
 		}
 	} else {
@@ -278,6 +279,8 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 		}
 		if slices.Contains(c.Founders, o.process) {
 			flags, err = append(flags, process.FirstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
+		} else if err == nil {
+			heard = c.peers().greetings(ctx, c.Others(c.Here))
 		}
 	}
 	if err != nil {
@@ -292,6 +295,9 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	c.CountStart()
 	if opened := o.chip.Load(); c.Here != opened.Here || !config.SameNames(c.Hosts, opened.Hosts) {
 		return nil, errEnrolled
+	}
+	if err := c.joinDrain(open, heard); err != nil {
+		return nil, err
 	}
 	var st *controller.Controller
 	if len(c.Hosts) >= replica.LeastHosts {

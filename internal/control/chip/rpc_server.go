@@ -49,7 +49,7 @@ func (o *rpcServer) greeting() greeting {
 		Decrees: c.Membership().Decrees(), HostMemory: c.HostMemory, Booted: booted, Filed: c.Filed, Moves: c.Instances().Moves, Mixed: c.MayBeMixed(),
 		JobBase: c.JobBase, Succession: o.succession, Unfilled: c.IsUnfilled(), Weights: c.Weights, Cores: c.HostCores, FounderCores: c.FounderCores,
 		Archive: c.archive, Filler: c.filler, Down: c.processes().IsDown(), Record: c.readRecord(),
-		HasTurn: statedir.TurnLock.IsHeld(c.State), GivesUp: statedir.GiveUpLock.IsHeld(c.State),
+		HasTurn: statedir.TurnLock.IsHeld(c.State), GivesUp: statedir.GiveUpLock.IsHeld(c.State), Drained: statedir.DrainerLock.IsHeld(c.State),
 	}
 }
 

@@ -17,9 +17,9 @@ type ViewWriter struct {
 }
 
 // NewViewWriter takes the tree that the job's root began as, whose files the entries may replace or remove.
-func NewViewWriter(p *Proxy, kernels int, base *image.Tree) *ViewWriter {
+func NewViewWriter(p *Proxy, spread *Spread, base *image.Tree) *ViewWriter {
 	p.inView = true
-	return &ViewWriter{&Writer{proxy: p, kernels: kernels, hasDir: map[string]bool{"/": true}}, base}
+	return &ViewWriter{&Writer{proxy: p, spread: spread, hasDir: map[string]bool{"/": true}}, base}
 }
 
 // Put is as Writer's.

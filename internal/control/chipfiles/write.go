@@ -14,20 +14,10 @@ import (
 	"rookery/internal/storage/archive"
 )
 
-// A file lives on the kernel that made it. The writer moves on to the next kernel after bytesPerKernel, so that all hosts share the files.
-// A name in a directory of another kernel takes a round trip. So among small files it waits for the next directory, up to mostPerKernel.
-const (
-	bytesPerKernel = 16 << 20
-	mostPerKernel  = 16 * bytesPerKernel
-	bytesPerName   = 1 << 10
-)
-
 // A Writer is the archive.Sink that makes files on a chip which has none of their names yet.
 type Writer struct {
-	proxy *Proxy
-
-	kernels, kernel      int
-	bytesHere, namesHere int
+	proxy  *Proxy
+	spread *Spread
 
 	open *archive.Entry // the regular file whose Data comes
 	// dirs get their attributes last: new names would change their times, and inherit their groups and default ACLs.
@@ -36,9 +26,9 @@ type Writer struct {
 	hasDir map[string]bool
 }
 
-// NewWriter is for a chip of so many kernels.
-func NewWriter(p *Proxy, kernels int) (*Writer, error) {
-	return &Writer{proxy: p, kernels: kernels}, p.checkRootIsShared()
+// NewWriter fails if the proxy does not see the chip's own /root.
+func NewWriter(p *Proxy, spread *Spread) (*Writer, error) {
+	return &Writer{proxy: p, spread: spread}, p.checkRootIsShared()
 }
 
 // Put takes an Entry or its Data. A failure may be reported only by a later call, or by Close.
@@ -46,7 +36,9 @@ func (w *Writer) Put(record proto.Message) error {
 	switch r := record.(type) {
 	case *archive.Entry:
 		w.finishFile()
-		w.spread(r)
+		if kernel, moves := w.spread.place(r); moves {
+			w.proxy.moveTo(kernel)
+		}
 		w.create(r)
 	case *archive.Data:
 		w.write(r)
@@ -61,18 +53,6 @@ func (w *Writer) Close() error {
 		w.setAttributes(dir)
 	}
 	return w.proxy.flush()
-}
-
-func (w *Writer) spread(next *archive.Entry) {
-	w.bytesHere, w.namesHere = w.bytesHere+bytesPerName, w.namesHere+1
-	due := bytesPerKernel
-	if next.Type() != abi.S_IFDIR && w.bytesHere < w.namesHere*smallFile {
-		due = mostPerKernel
-	}
-	if w.bytesHere >= due {
-		w.bytesHere, w.namesHere, w.kernel = 0, 0, (w.kernel+1)%w.kernels
-		w.proxy.moveTo(w.kernel)
-	}
 }
 
 func (w *Writer) create(e *archive.Entry) {
@@ -110,7 +90,7 @@ func (w *Writer) create(e *archive.Entry) {
 }
 
 func (w *Writer) write(d *archive.Data) {
-	w.bytesHere += len(d.Bytes)
+	w.spread.bytesHere += len(d.Bytes)
 	w.proxy.writeAt(string(w.open.Path), d.Offset, d.Bytes)
 }
 

@@ -12,6 +12,7 @@ import (
 	"rookery/internal/control/backup"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/release"
+	"rookery/internal/wait"
 )
 
 // The old chip is stopped when it has no job. Its `drain` has new ones wait meanwhile, on every host. The first three releases have
@@ -27,7 +28,16 @@ func (h *host) awaitIdle(ctx context.Context) {
 		h.old.drain(ctx)
 	}
 	// A chip that does not answer may do so once it is started again, and another host may have stopped it already.
-	_, err := (&backup.Exporter{Source: h.old, Say: h.Say}).AwaitJobs(ctx)
+	// But a job that has been seen to run has not ended by a failure to list it, as when a host restarts.
+	hasJobs := false
+	jobs := backup.Exporter{Source: h.old, Say: func(text string) {
+		hasJobs = true
+		h.Say(text)
+	}}
+	_, err := jobs.AwaitJobs(ctx)
+	for err != nil && hasJobs && wait.Sleep(ctx, time.Second) && h.old.isRunning() {
+		_, err = jobs.AwaitJobs(ctx)
+	}
 	h.wasIdle = err == nil
 }
 

@@ -52,6 +52,36 @@ func TestNewJobsWaitWhileAChipIsDrained(t *testing.T) {
 	late.ends(0, "ran\n")
 }
 
+func TestAHostThatRestartsStaysDrained(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	hosts := f.serve(thisVersion(t), 0, 1, 2)
+	drain := f.sites[0].start("drain").says("drained\n")
+	check(t, drain.cmd.Process.Signal(syscall.SIGSTOP)) // so that it is slow to call the host again
+	check(t, hosts[1].cmd.Process.Signal(syscall.SIGTERM))
+	hosts[1].ends(0)
+	f.serve(thisVersion(t), 1)
+	late := f.sites[1].start("exec", "echo", "ran")
+	await(t, "the job's first words", func() bool { return late.String() != "" })
+	if !strings.Contains(late.String(), waiting) {
+		t.Errorf("the job has said %q", late)
+	}
+	check(t, drain.cmd.Process.Kill())
+	late.ends(0, "ran\n")
+}
+
+func TestTheUpgradeOfAHostThatIsDownLetsJobsFinish(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	hosts := f.serve(otherVersion(t), 0, 1, 2)
+	check(t, hosts[1].cmd.Process.Signal(syscall.SIGTERM))
+	hosts[1].ends(0)
+	running := f.sites[2].with(otherVersion(t)).startHeld()
+	upgrades := []*process{f.sites[1].start("upgrade").says("waiting for `rookery upgrade` on h0")}
+	running.finish()
+	allEnd(0, append(upgrades, f.sites[0].start("upgrade"), f.sites[2].start("upgrade")))
+}
+
 // Any account can open and lock a folder of the usual mode.
 func TestALockOfTheStateFolderHoldsNoJobUp(t *testing.T) {
 	t.Parallel()

@@ -144,6 +144,9 @@ func (h *host) stopOld(ctx context.Context) error {
 		}
 	}
 	h.Step("stopping the old chip")
+	if h.manyHosts() && !running && !h.EndJobs && h.old.chip.HostProcess().PID() == 0 { // the others may have jobs, and stop the chip when it is idle
+		return h.lockOld()
+	}
 	downErr := h.old.run(context.WithoutCancel(ctx), nil, "down") // on many hosts it fails for those that have gone ahead, and only this one matters
 	if err := h.lockOld(); err != nil {
 		return errors.Join(downErr, err)

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"rookery/internal/control/chip"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/hostfile"
 )
@@ -74,6 +75,16 @@ func TestAnUpgradeThatIsInterruptedAsItStopsTheChipLeavesItUp(t *testing.T) {
 	program := standIn(t, old.binary, `touch "$3/down"; kill $PPID; sleep 1`)
 	old.with(thisVersion(t)).start("upgrade", "--old", program).ends(125, "the old chip stands: it is up")
 	old.do("exec", "true")
+}
+
+func TestAUserWaitsForTheChip(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.serve(thisVersion(t), 0)
+	f.sites[0].do("user add", "ann", f.file+".ann")
+	c, err := chip.Open(f.sites[0].state)
+	check(t, err)
+	start(t, f.sites[0].bare("up", "--connect", c.Hosts[0].Address, "--key", f.file+".ann")).ends(0)
 }
 
 // fill leaves kernel 0 no room for the result of another job, beside some that it has.

@@ -28,6 +28,8 @@ const (
 	GiveUpLock
 	// ServersLock is taken to start a background server (chip/folder_background.go).
 	ServersLock
+	// DrainerLock is shared by those who have the whole chip drained, and not this host alone (chip/drain.go).
+	DrainerLock
 )
 
 // ErrLocked is in the error for a Lock that another has.
@@ -60,7 +62,7 @@ func (l Lock) lock(state string, flags int, kind int16) (Held, error) {
 	if err != nil {
 		return Held{}, err
 	}
-	err = unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: int64(l), Len: 1})
+	err = Held{file}.set(l, kind)
 	if err == nil && flags&os.O_CREATE != 0 && !isAt(file) { // a restore that failed has just removed it
 		file.Close()
 		return l.lock(state, flags, kind)
@@ -70,6 +72,13 @@ func (l Lock) lock(state string, flags int, kind int16) (Held, error) {
 		err = ErrLocked
 	}
 	return Held{}, errors.Join(&fs.PathError{Op: "lock", Path: file.Name(), Err: err}, file.Close())
+}
+
+// ShareAlso adds another Lock of the same folder.
+func (h Held) ShareAlso(l Lock) error { return h.set(l, unix.F_RDLCK) }
+
+func (h Held) set(l Lock, kind int16) error {
+	return unix.FcntlFlock(h.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: int64(l), Len: 1})
 }
 
 func isAt(file *os.File) bool {

@@ -1,0 +1,75 @@
+package chipfiles
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/storage/archive"
+)
+
+// A file lives on the kernel that made it. The writer moves on to the next kernel after bytesPerKernel, so that all hosts share the files.
+// A name in a directory of another kernel takes a round trip. So among small files it waits for the next directory, up to mostPerKernel.
+const (
+	bytesPerKernel = 16 << 20
+	mostPerKernel  = 16 * bytesPerKernel
+	bytesPerName   = 1 << 10
+	// memoryPerFile is how much of its core's memory a kernel needs to be sure to take one more file, or name.
+	memoryPerFile = 2 << 10
+)
+
+// A Spread chooses the kernels on which a Writer makes its files.
+//
+// Invariant: no kernel gets more than three quarters of the files that it is sure to take, while another has less than that.
+type Spread struct {
+	// room is how many files each is sure to take, and made how many it has been given.
+	room, made []int
+	// enough is the room of those that take turns. A directory's names all stay where it was made, and one may have all the files.
+	enough int
+
+	kernel               int
+	bytesHere, namesHere int
+}
+
+// NewSpread is for so many files at most, on kernels whose cores have some memory.
+func NewSpread(memory []uint64, files int) *Spread {
+	s := &Spread{made: make([]int, len(memory))}
+	for _, bytes := range memory {
+		s.room = append(s.room, int(bytes/memoryPerFile))
+	}
+	s.enough = min(slices.Max(s.room), 2*min(files, slices.Max(s.room)))
+	if slices.Min(s.room) < s.enough { // the proxy may have begun on one that has not
+		s.kernel, s.bytesHere = len(memory)-1, mostPerKernel
+	}
+	return s
+}
+
+// place returns the kernel for an entry, and whether the writer must move there.
+func (s *Spread) place(next *archive.Entry) (kernel int, moves bool) {
+	const stint = 256 // the names between two looks at a kernel that is crowded
+	s.bytesHere, s.namesHere = s.bytesHere+bytesPerName, s.namesHere+1
+	due := bytesPerKernel
+	if next.Type() != abi.S_IFDIR && s.bytesHere < s.namesHere*smallFile {
+		due = mostPerKernel
+	}
+	if moves = s.bytesHere >= due || s.isCrowded(s.kernel) && (s.namesHere >= stint || s.made[s.kernel] == s.room[s.kernel]/4*3); moves {
+		s.bytesHere, s.namesHere, s.kernel = 0, 0, s.nextKernel()
+	}
+	s.made[s.kernel]++
+	return s.kernel, moves
+}
+
+func (s *Spread) isCrowded(kernel int) bool { return s.made[kernel] >= s.room[kernel]/4*3 }
+
+// nextKernel is the next that has enough room and is not crowded, or else the emptiest for its size.
+func (s *Spread) nextKernel() int {
+	emptiest := s.kernel
+	for step := range len(s.room) {
+		k := (s.kernel + 1 + step) % len(s.room)
+		if s.room[k] >= s.enough && !s.isCrowded(k) {
+			return k
+		} else if s.made[k]*s.room[emptiest] < s.made[emptiest]*s.room[k] {
+			emptiest = k
+		}
+	}
+	return emptiest
+}
