@@ -192,9 +192,11 @@ func (s Share) open(state string) (c *Chip, err error) {
 		if err == nil && hostfile.IsGone(c.Path(statedir.SuccessionFile)) { // the folder may have begun to join another chip
 			err = hostfile.Remove(c.Path(statedir.UnfilledFile))
 		}
-		if err != nil {
-			return nil, err
-		}
+	} else {
+		err = c.checkStillHere()
+	}
+	if err != nil {
+		return nil, err
 	}
 	if err := hostfile.Remove(c.Path("down")); err != nil { // now, so that a `down` which comes while this host waits is not lost
 		return nil, err
