@@ -15,4 +15,4 @@
 
 **Test** `TestAnUnnamedFileIsWholeOnceTheHostHasItsName`, with lost servers and a host that takes the name.
 
-**Cost** Such a link takes two round trips, and waits for the bytes. The host can see the draft's name meanwhile.
+**Cost** Such a link takes two round trips, and waits for the bytes. The host can see the draft's name meanwhile. In three runs on a busy machine, 300 files of 50 KB took 1.9 to 4.3 s, and 1.5 to 1.7 s before.

@@ -10,4 +10,4 @@
 
 **Test** `TestBytesReachTheHostUnderTheModeThatTheyWereWrittenUnder`.
 
-**Cost** `fchmod` of a file that is open for writing takes a message to the gateway and back, and none to the host.
+**Cost** `fchmod` of a file that is open for writing takes a message to the gateway and back, and none to the host. In three runs on a busy machine, 1,000 such files took 2.3 to 4.4 s, and 2.9 to 4.7 s before.

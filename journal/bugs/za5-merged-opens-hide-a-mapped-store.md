@@ -12,4 +12,4 @@ The question is put by name, through fanotify. A lease would need an open, which
 
 **Test** `TestAStoreIsSeenHoweverTheOpensWereCounted`.
 
-**Cost** Three system calls for each cached file that has been opened on the host, also by the server. Without fanotify, a `stat` of each such file before each input, signal and lock.
+**Cost** Three system calls for each cached file that has been opened on the host, also by the server. Without fanotify, a `stat` of each such file before each input, signal and lock. In three runs on a busy machine, a job read 3,000 new files in 0.75 to 0.83 s, and 0.65 to 1.45 s before.

@@ -5,6 +5,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -187,7 +188,7 @@ func (e *Exporter) readJobs(ctx context.Context, jobs []message.Job, stamps []St
 }
 
 func (e *Exporter) readJob(ctx context.Context, j message.Job, volumes []string, sink archive.Sink) (Flaws, error) {
-	listing := &archive.Job{Id: uint64(j.ID), Args: AsBytes(j.Args), Dir: []byte(j.Dir), Status: int32(*j.Status), Seconds: j.Seconds, OutputBytes: j.Output}
+	listing := &archive.Job{Id: uint64(j.ID), Args: AsBytes(j.Args), Dir: []byte(j.Dir), Status: int32(*cmp.Or(j.Status, &j.Exit)), Seconds: j.Seconds, OutputBytes: j.Output}
 	listing.Name, listing.Owner = j.Name, j.Owner
 	if err := sink.Put(listing); err != nil {
 		return Flaws{}, err
@@ -201,7 +202,7 @@ func (e *Exporter) readJob(ctx context.Context, j message.Job, volumes []string,
 		return flaws, err
 	}
 	if slices.Contains(e.ended, j.ID) {
-		e.Say(fmt.Sprintf("job %d was ended, with status %d", j.ID, *j.Status))
+		e.Say(fmt.Sprintf("job %d was ended, with status %d", j.ID, *cmp.Or(j.Status, &j.Exit)))
 		outcome.Notes = append(outcome.Notes, []byte("the job was ended by --end-jobs, when its chip was exported or upgraded"))
 	}
 	return flaws, sink.Put(outcome)

@@ -36,8 +36,9 @@ func leaveBehind(t *testing.T, binary, setUp, command string) behind {
 		check(t, pull.Close())
 		trigger.ends(0)
 		var jobs string
-		await(t, "the job to end or to wait", func() bool { jobs = b.do("jobs", "--json"); return !strings.Contains(jobs, `"running"`) })
-		if strings.Contains(jobs, `"finished"`) || strings.Contains(jobs, `"unsettled"`) {
+		hasEnded := func() bool { return strings.Contains(jobs, `"finished"`) || strings.Contains(jobs, `"unsettled"`) }
+		await(t, "the job to end or to wait", func() bool { jobs = b.do("jobs", "--json"); return hasEnded() || !strings.Contains(jobs, `"running"`) })
+		if hasEnded() {
 			return b
 		}
 		b.do("down")

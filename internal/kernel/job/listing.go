@@ -120,7 +120,7 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 	}
 	switch {
 	case d.Unsettled:
-		if n.Now() >= j.exitTime+fs.BlockedAfter {
+		if d.Exit = j.exited.Status(); n.Now() >= j.exitTime+fs.BlockedAfter {
 			d.State, d.WaitsFor = message.Blocked, message.ForFolder
 		}
 	case j.stage > draining && (len(j.problems) > 0 || j.lostLocks):

@@ -192,6 +192,8 @@ type Job struct {
 	Place    int    `json:"place,omitempty"`
 	// Unsettled says that its processes have ended, and that its folders have yet to confirm its changes. It has no Status until then.
 	Unsettled bool `json:"unsettled,omitempty"`
+	// Exit goes with that, and is its Status unless a folder reports a problem.
+	Exit int `json:"-"`
 	// Family is that of its processes.
 	Family Family `json:"-"`
 }
