@@ -20,6 +20,15 @@ func TestRacesShowUnderTheEmulator(t *testing.T) {
 	}
 }
 
+func TestThreadsOfOneCPUNeedNoFence(t *testing.T) {
+	t.Parallel()
+	script := `export GLIBC_TUNABLES=glibc.pthread.rseq=0
+		for seed in 1 2 3; do for how in "" pinned; do $Q -chaos $seed -memory-model rvwmo ` + compile(t, crossCompiler, "testdata/percpu.c") + ` $how; done; done`
+	if got := emulate(t, upWith(t, rookery(t), "--kernels", "3"), "rookery-riscv64", script); got != strings.Repeat("8000 of 8000\n", 6) {
+		t.Errorf("it printed %q", got)
+	}
+}
+
 func TestOneSeedGivesOneRun(t *testing.T) {
 	t.Parallel()
 	program, chip := compile(t, crossCompiler, seededSource), upWith(t, rookery(t), "--kernels", "3")

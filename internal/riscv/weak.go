@@ -14,6 +14,9 @@ type WeakMemory struct {
 	Thread *WeakThread
 	// Name returns the Word at an aligned address that is mapped.
 	Name func(addr uint64) rvwmo.Word
+	// Section, unless it is 0, is where the thread stores to enter a restartable sequence. That is a fence on every hart, since the
+	// sequence relies on having the same hart as all that have seen its CPU's number.
+	Section uint64
 }
 
 // A WeakThread is a hart, with the place of the latest load that each of its registers depends on.
@@ -93,7 +96,7 @@ func (w *WeakMemory) access(s *space, r *Registers, in, plain Inst, word uint32)
 	s.forgetWatchedPages()
 	if page == nil {
 		return s.core.execute(s, r, in)
-	} else if addr%uint64(size) != 0 {
+	} else if addr%uint64(size) != 0 || stores && addr == w.Section {
 		w.Model.Settle()
 		return s.core.execute(s, r, in)
 	}

@@ -180,6 +180,9 @@ func (d *director) beginTurn(nextDeadline int64) {
 	if t != d.lead {
 		t.preemptSequence()
 	}
+	if t != d.lead && d.memory != nil && slices.ContainsFunc(d.cast, t.isPinnedWith) {
+		d.memory.Settle()
+	}
 	d.lead, d.performing, d.turns = t, true, d.turns+1
 	t.Role.given, t.Role.turn = turn, t.beginTurn(turn)
 	t.Role.cue()

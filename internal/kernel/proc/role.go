@@ -1,6 +1,8 @@
 package proc
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/chaos"
 	"rookery/internal/kernel/node"
@@ -101,7 +103,7 @@ func (t *Thread) Perform(budget uint64) (executed uint64, trap riscv.Trap) {
 	if r.turn.isOver() {
 		t.Task.Node.Ticks++
 	} else if d.memory != nil {
-		executed, trap = r.turn.run(t, budget, &riscv.WeakMemory{Model: d.memory, Thread: &r.weak, Name: t.Process.Space.WordAt})
+		executed, trap = r.turn.run(t, budget, &riscv.WeakMemory{Model: d.memory, Thread: &r.weak, Name: t.Process.Space.WordAt, Section: t.Rseq.sectionAt()})
 	} else {
 		executed, trap = r.turn.run(t, budget, nil)
 	}
@@ -196,6 +198,11 @@ func (t *Thread) ShownAffinity() *node.Set {
 		return &t.Role.Affinity
 	}
 	return &t.Affinity
+}
+
+// isPinnedWith reports whether another thread is kept to the same one CPU. On a real machine they would share a hart, so a switch is a fence.
+func (t *Thread) isPinnedWith(other *Thread) bool {
+	return other != t && len(t.Role.Affinity) == 1 && slices.Equal(t.Role.Affinity, other.Role.Affinity)
 }
 
 // ShownCPU is the one that it is told that it runs on.

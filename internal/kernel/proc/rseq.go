@@ -27,6 +27,14 @@ type Rseq struct {
 // Offsets in struct rseq.
 const rseqSection, rseqNode = 8, 20
 
+// sectionAt is the address of the pointer to the thread's critical section, or 0.
+func (r *Rseq) sectionAt() uint64 {
+	if r.Addr == 0 {
+		return 0
+	}
+	return r.Addr + rseqSection
+}
+
 // RegisterSequences replaces the thread's registration, in a call.
 func (t *Thread) RegisterSequences(r Rseq) {
 	if t.Rseq.Addr != 0 {
