@@ -75,6 +75,42 @@ func TestAttachWaitsForWhatADetachedJobHasSent(t *testing.T) {
 	expect(t, "what the server got", <-got, sent)
 }
 
+// A peer has a minute for each byte, so this takes two.
+func TestOnlyAPeerThatStallsLosesWhatAJobHasSent(t *testing.T) {
+	t.Parallel()
+	chip, stalledEnough, got := up(t, 3), make(chan struct{}), make(chan string, 1)
+	stalled := serveTCP(t, func(*net.TCPConn) { <-t.Context().Done() })
+	slow := serveTCP(t, func(conn *net.TCPConn) {
+		var count int64
+		for tick, crawls := time.Tick(100*time.Millisecond), true; crawls; {
+			select {
+			case <-stalledEnough:
+				crawls = false
+			case <-tick:
+				some, _ := io.CopyN(io.Discard, conn, 1000)
+				count += some
+			}
+		}
+		rest, err := io.Copy(io.Discard, conn)
+		got <- fmt.Sprint(count+rest, err)
+	})
+	sender := func(to string) []string {
+		return []string{"--allow-net", to, "bash", "-c", stuffer + "' 3<>" + bashAddress(to)}
+	}
+	patient := begin(t, on(t, chip, "exec", sender(slow)...))
+	patient.await("<nil>")
+	collectedLater := detach(t, chip, sender(stalled)...)
+	const note = "did not read the last"
+	for _, job := range []*session{begin(t, on(t, chip, "exec", sender(stalled)...)), begin(t, on(t, chip, "attach", detach(t, chip, sender(stalled)...)))} {
+		job.ends(125, note)
+	}
+	waitUntil(t, "the gateways' end", func() bool { return len(stayingGateways(chip.State)) == 0 })
+	begin(t, on(t, chip, "attach", collectedLater)).ends(125, note)
+	close(stalledEnough)
+	patient.ends(0)
+	expect(t, "what the slow server got", <-got, patient.stdout.String())
+}
+
 // stuffer begins a quoted program, which writes until nothing more fits, and says how much that was.
 const stuffer = `exec perl -MFcntl -e 'open S, ">&=3"; fcntl S, F_SETFL, O_NONBLOCK;
 	until ($idle > 20) { if ($n = syswrite S, "x" x 65536) { $sent += $n; $idle = 0 } else { $idle++; select undef, undef, undef, 0.02 } }

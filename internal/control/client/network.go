@@ -83,5 +83,11 @@ func (s *session) finishNetwork() {
 	if n.err != nil && s.complete {
 		s.note("the job's network was lost: %v", n.err)
 	}
-	s.result.Notes = append(s.result.Notes, s.job.Network.Notes(s.result.Status != 0)...)
+	hints, losses := s.job.Network.Notes()
+	if s.result.Status != 0 {
+		s.result.Notes = append(s.result.Notes, hints...)
+	} else if len(losses) > 0 {
+		s.result.Status = message.Failure
+	}
+	s.result.Notes = append(s.result.Notes, losses...)
 }

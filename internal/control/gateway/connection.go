@@ -3,12 +3,15 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/ipc/socket/netmsg"
@@ -20,7 +23,7 @@ const (
 	window = 2 << 20
 	// firstBuffer is what an idle connection keeps for reading. A busy one doubles it.
 	firstBuffer = 8 << 10
-	// orphanPatience is how long a peer may leave a packet unread once the job has ended, and resetPatience once the guest has reset.
+	// orphanPatience is how long a peer may take no byte once the job has ended, and resetPatience once the guest has reset.
 	orphanPatience, resetPatience = time.Minute, time.Second
 )
 
@@ -75,10 +78,10 @@ func (c *connection) await(ready func() bool) bool {
 	return c.ctx.Err() == nil
 }
 
-func (c *connection) isClosed() bool {
+func (c *connection) endedWith(last netmsg.Kind) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.last == netmsg.Close
+	return c.last == last
 }
 
 // receive never waits, so no connection holds up another.
@@ -142,9 +145,10 @@ func (c *connection) relay(socket *net.TCPConn, first netmsg.Packet) {
 	case !errors.Is(err, os.ErrDeadlineExceeded):
 		c.update(func() { c.broken = true })
 		reader.Wait() // what the peer said before it left comes first
-	case c.session.jobEnded.Err() != nil:
-		g := c.session.gateway
-		g.add(&g.notes, "%v did not read the last that the job sent it, so that connection was reset", socket.RemoteAddr())
+	case c.session.jobEnded.Err() != nil && !c.endedWith(netmsg.Reset):
+		g, loss := c.session.gateway, netmsg.CutShort{Note: fmt.Sprintf("%v did not read the last that the job sent it, so that connection was reset", socket.RemoteAddr())}
+		g.add(&g.losses, "%s", loss.Note)
+		c.session.send(c.ctx, loss)
 	}
 	c.send(netmsg.Packet{Kind: netmsg.Reset})
 }
@@ -212,6 +216,7 @@ func (c *connection) write() error {
 }
 
 // writeAll makes each system call under the lock, so that lostReset is set before the reader can ask.
+// Linux wakes a writer only when a third of its buffer is free, so at a deadline it looks whether the peer has taken anything at all.
 func (c *connection) writeAll(data []byte, urgent bool) (failure error) {
 	flags := syscall.MSG_NOSIGNAL
 	if urgent {
@@ -221,8 +226,8 @@ func (c *connection) writeAll(data []byte, urgent bool) (failure error) {
 	if err != nil {
 		return err
 	}
-	c.update(c.setDeadline)
-	err = raw.Write(func(fd uintptr) (done bool) {
+	var queued int // in the socket, when it last had no room
+	write := func(fd uintptr) (done bool) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for len(data) > 0 && failure == nil {
@@ -230,6 +235,7 @@ func (c *connection) writeAll(data []byte, urgent bool) (failure error) {
 			case nil:
 				data = data[count:]
 			case syscall.EAGAIN:
+				queued = queuedIn(fd)
 				return false
 			case syscall.EINTR:
 			default:
@@ -237,6 +243,19 @@ func (c *connection) writeAll(data []byte, urgent bool) (failure error) {
 			}
 		}
 		return true
-	})
+	}
+	for hasMoved := true; hasMoved; {
+		c.update(c.setDeadline)
+		err, hasMoved = raw.Write(write), false
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			_ = raw.Control(func(fd uintptr) { hasMoved = queuedIn(fd) < queued })
+		}
+	}
 	return errors.Join(failure, err)
+}
+
+// queuedIn counts the bytes that a socket's peer has yet to acknowledge.
+func queuedIn(fd uintptr) int {
+	count, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) // it fails only for a listener
+	return count
 }

@@ -35,7 +35,7 @@ type Gateway struct {
 	Listeners []*net.TCPListener
 
 	mu      sync.Mutex
-	notes   []string
+	losses  []string
 	hints   []string
 	callers chan caller
 }
@@ -128,14 +128,11 @@ func (g *Gateway) awaitListener(ctx context.Context, rule int) *net.TCPListener 
 	return nil
 }
 
-// Notes are for the job's user. If it has failed, they also say what it could not reach.
-func (g *Gateway) Notes(failed bool) []string {
+// Notes are for the job's user. The hints say what it could not reach, and the losses which peers lack some of what it sent.
+func (g *Gateway) Notes() (hints, losses []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if failed {
-		return slices.Concat(g.hints, g.notes)
-	}
-	return slices.Clone(g.notes)
+	return slices.Clone(g.hints), slices.Clone(g.losses)
 }
 
 func (g *Gateway) add(list *[]string, format string, args ...any) {
@@ -177,6 +174,8 @@ func (s *session) run(ctx context.Context, offer netmsg.Offer, anchor node.ID) e
 			s.dispatch(ctx, m)
 		case netmsg.Probe:
 			s.send(ctx, m)
+		case netmsg.CutShort:
+			s.gateway.add(&s.gateway.losses, "%s", m.Note)
 		case netmsg.JobEnded:
 			endJob()
 		case netmsg.Dismissed:
@@ -247,7 +246,7 @@ func (s *session) start(c *connection, life func()) bool {
 func (s *session) windUp() {
 	s.mu.Lock()
 	for _, c := range s.connections {
-		if !c.isClosed() {
+		if !c.endedWith(netmsg.Close) {
 			c.abort()
 		}
 	}

@@ -169,6 +169,10 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 		socket.AddGateway(n, from, m)
 	case netmsg.Packet:
 		socket.FromGateway(n, from, m)
+	case netmsg.CutShort:
+		if id, serves := socket.ShareLoss(n, from, m); serves && s.find(message.JobID(id)) != nil {
+			s.find(message.JobID(id)).failUnfinished(m.Note)
+		}
 	case netmsg.Probe:
 		socket.TakeProbe(n, from)
 	case message.Attach:

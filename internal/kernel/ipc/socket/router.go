@@ -208,6 +208,20 @@ func FromGateway(n *node.Node, from machine.Peer, p netmsg.Packet) {
 	}
 }
 
+// ShareLoss passes on an attachment's report, and returns its job if it is a gateway.
+func ShareLoss(n *node.Node, from machine.Peer, loss netmsg.CutShort) (job uint64, _ bool) {
+	r := part.Of(n).served[from]
+	if r == nil {
+		return 0, false
+	}
+	for _, g := range r.gateways {
+		if g.peer != from {
+			n.TellClient(g.peer, loss)
+		}
+	}
+	return r.job, true
+}
+
 // A transit is a packet that is from a gateway, or else for one.
 type transit struct {
 	packet netmsg.Packet

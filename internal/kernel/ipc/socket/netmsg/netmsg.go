@@ -5,6 +5,7 @@
 //	Offer                   ->
 //	Packet, Probe          <->   Packet, Probe, JobEnded
 //	                        <-   Dismissed
+//	CutShort               <->
 //
 // Either side begins a connection with Open, and the other answers with Opened or Reset. Then each sends Data against the
 // other's credit, and End. The last word is the chip's Close, or either's Reset. Packets for a connection that is over are dropped.
@@ -18,7 +19,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(Offer{}, Packet{}, Probe{}, JobEnded{}, Dismissed{}) }
+func init() { codec.Register(Offer{}, Packet{}, Probe{}, JobEnded{}, Dismissed{}, CutShort{}) }
 
 // Rules say how a job's network is open. They never change.
 type Rules struct {
@@ -76,6 +77,10 @@ type JobEnded struct{}
 
 // Dismissed is the last word to a gateway. That writes out the connections that have had a Close, and resets the others.
 type Dismissed struct{}
+
+// CutShort says that a gateway has given up bytes that the job had sent. The anchor fails the job, and tells its other gateways, since
+// their commands have the job's status already.
+type CutShort struct{ Note string }
 
 // A Kind of Packet.
 type Kind uint8
