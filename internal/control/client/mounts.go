@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
@@ -70,10 +71,13 @@ func (s *session) placeFolders(root *image.Tree) error {
 	if err != nil {
 		return err
 	}
-	for _, m := range s.job.Mounts {
-		m, err := s.resolveMount(m)
+	for _, given := range s.job.Mounts {
+		m, err := s.resolveMount(given)
 		if err != nil {
 			return err
+		}
+		if given.Guest == "" {
+			s.claim(m.Guest, m.Guest)
 		}
 		mounts = append(mounts, message.Mount{Guest: m.Guest, ReadOnly: m.ReadOnly, Dir: m.Host})
 	}
@@ -83,9 +87,11 @@ func (s *session) placeFolders(root *image.Tree) error {
 			return fmt.Errorf("--dir: %w", err)
 		}
 		s.start.Dir, s.start.JobPath = dir, path.Join(displacedFolders, s.job.folderNumber, dir)
-		s.start.ClaimsPath = !s.chip.IsTemporary() && s.job.folderNumber == "" // no other folder has that number
 		if s.job.folderNumber == "" && isFreePath(dir, root, mounts) && !isShutTo(s.job.User, dir) {
 			s.start.JobPath = dir
+		}
+		if s.job.folderNumber == "" { // no other folder has that number
+			s.claim(s.start.JobPath, dir)
 		}
 		s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: s.start.JobPath, Dir: dir})
 	}
@@ -109,6 +115,20 @@ func (s *session) placeFolders(root *image.Tree) error {
 		s.start.Cwd = strings.TrimSuffix("/job/"+s.start.Cwd, "/")
 	}
 	return nil
+}
+
+// claim has the job refused while another has another folder at a path of the chip's, which ends in this machine's path for it.
+func (s *session) claim(guest, host string) {
+	if s.chip.IsTemporary() || slices.ContainsFunc(s.start.Claims, func(c message.PathClaim) bool { return c.Path == guest }) {
+		return
+	}
+	c := message.PathClaim{Path: guest}
+	for st := new(unix.Stat_t); unix.Stat(host, st) == nil; host = path.Dir(host) {
+		if c.Way = append(c.Way, foldermsg.FileID{Device: st.Dev, Inode: st.Ino}); host == "/" {
+			break
+		}
+	}
+	s.start.Claims = append(s.start.Claims, c)
 }
 
 // displacedFolders comes before the host's path of a --dir, where that means something else to the job.

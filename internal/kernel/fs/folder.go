@@ -28,7 +28,7 @@ import (
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
 // folder_open.go, folder_retained.go, folder_kept.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,
-// folder_blocked.go what follows a server's loss, and folder_absence.go what follows a server's return.
+// folder_stragglers.go what a job's processes keep when it has ended, folder_blocked.go what follows a server's loss, and folder_absence.go what follows a server's return.
 
 func init() {
 	codec.Register(Volume{}, (*mountFolder)(nil), unmountFolder{}, noteDangling{}, noteXattr{}, noteOwner{})
@@ -49,6 +49,7 @@ type gateway struct {
 	orphans []node.Name
 	// cutFiles has all that are as in folder_refused.go.
 	cutFiles []node.Name
+	unheard  []unheardProblems
 	cache    cacheQueue
 	moves    *coherence.Line
 	crowd    crowd
@@ -76,6 +77,9 @@ type folder struct {
 	mounts int
 	// outlived says that a process has changed it, or kept something open, while it had a server and no job. All its changes are then promised, and it lasts while anything is open.
 	outlived bool
+	// stragglers counts, by mount, the jobs that have left processes with it. settled has the mounts that have had their last report.
+	stragglers map[uint32]int
+	settled    map[uint32]bool
 	// path is the host's for it, as the last job gave that.
 	path   string
 	naming naming
@@ -201,6 +205,7 @@ func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
 		held: map[node.Name]int{}, holds: map[node.Name]*holder{}, terms: map[uint32]foldermsg.Terms{}, offers: map[machine.Peer]*offer{},
 		anchors: map[uint32]node.ID{}, followed: map[node.Name]bool{}, keepers: map[node.Name]node.Set{},
+		stragglers: map[uint32]int{}, settled: map[uint32]bool{},
 	}
 	top := &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR | 0o700, Links: 2}
 	if f.top = g.recognise(f, top); f.top == (node.Name{}) {
@@ -269,8 +274,11 @@ func addLine(lines *[]string, line string) {
 	}
 }
 
-// report does nothing once the mount's job has been forgotten.
+// report tells the mount's job, unless that has been forgotten. For what that has left running, see folder_stragglers.go.
 func (g *gateway) report(mount uint32, problem, note string) {
+	if problem != "" {
+		g.passOn(mount, problem)
+	}
 	if r := g.mounts[mount]; r != nil {
 		addLine(&r.Problems, problem)
 		addLine(&r.Notes, note)
@@ -345,6 +353,7 @@ func (u unmountFolder) Deliver(n *node.Node, _ node.ID) {
 	}
 	f.unblock(n, u.Mount)
 	delete(f.anchors, u.Mount)
+	delete(f.settled, u.Mount)
 	f.setTerms(n, u.Mount, foldermsg.Terms{})
 	g.takeCutFiles(n, f)
 	g.tidy(n, f)

@@ -111,17 +111,6 @@ func tellOpen(n *node.Node, r Ref) {
 	}
 }
 
-// KeepFolders has some folders count as open, for processes that have outlived their job, or ends that.
-func KeepFolders(n *node.Node, volumes []Volume, keep bool) {
-	for _, v := range volumes {
-		tell := tellHeld{Folder: v.Number, Opened: []node.Name{v.root().Inode}}
-		if !keep {
-			tell.Opened, tell.Closed = nil, tell.Opened
-		}
-		n.Tell(v.Anchor, tell)
-	}
-}
-
 type tellHeld struct {
 	Folder         uint32
 	Opened, Closed []node.Name

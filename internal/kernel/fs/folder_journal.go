@@ -192,6 +192,7 @@ func (g *gateway) nextChange(n *node.Node, f *folder) foldermsg.Change {
 	if j.sent > j.answered {
 		c = j.changes.Get(j.sent)
 		g.presumeAll(c)
+		g.pardonStraggler(f, c)
 		c.message.Afresh = g.isAfresh(c)
 		for i, target := range c.targets() {
 			target.Elsewhere = c.previous[i].number != 0 && c.previous[i].folder != f.number
@@ -212,8 +213,10 @@ func (g *gateway) isAfresh(c *change) bool {
 	if file == nil || file.refusal == 0 || slices.Contains(file.refusedFor, c.mount) || m.File.Follows {
 		return false
 	}
-	return !slices.ContainsFunc(file.refusedFor, g.isMounted) || m.Op == foldermsg.Truncate && m.Size == 0
+	return !slices.ContainsFunc(file.refusedFor, g.isMounted) || c.empties()
 }
+
+func (c *change) empties() bool { return c.message.Op == foldermsg.Truncate && c.message.Size == 0 }
 
 func (g *gateway) isMounted(mount uint32) bool { return g.mounts[mount] != nil }
 
@@ -224,7 +227,8 @@ func (g *gateway) reportResult(c *change, result *foldermsg.Result) {
 		g.report(mount, result.Problem, result.Note)
 	}
 	if file := g.files.Get(c.files[0]); file != nil && result.Refusal != 0 {
-		for _, earlier := range file.refusedFor {
+		_, heirs := g.heirsOf(c.mount)
+		for _, earlier := range slices.Concat(file.refusedFor, heirs) {
 			if g.isMounted(earlier) {
 				mounts = withMount(mounts, earlier)
 			}

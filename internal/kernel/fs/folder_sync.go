@@ -125,6 +125,7 @@ type syncFolder struct {
 	folder    *folder
 	gathering gathering
 	kept      node.Round
+	left      node.Round
 	gathered  bool
 	holders   []*holder
 	through   uint64
@@ -144,6 +145,9 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 		return nil, nil
 	}
 	f, j := r.folder, &r.folder.journal
+	if !r.gathered && r.Depth == Final && g.syncStragglers(t, f, &r.left) != nil {
+		return nil, node.ErrWait
+	}
 	if !r.gathered && r.Depth == Final && r.kept.Len() == 0 {
 		for _, file := range slices.SortedFunc(maps.Keys(f.keepers), compareInodes) {
 			f.recallKept(t, &r.kept, file)
@@ -195,6 +199,8 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	case !done || !f.reachable() || f.absence.catchingUp > 0:
 		return nil, g.changed.Wait(t)
 	}
+	g.tellUnheard(f, report)
+	f.settled[r.Volume.Mount] = true
 	return FolderReport{slices.Clone(report.Problems), slices.Clone(report.Notes), slices.Clone(report.Borrowed)}, nil
 }
 

@@ -32,7 +32,7 @@ func (r *tellIfWanted) Serve(t *node.Task) (any, error) {
 	if err := r.round.Wait(); err != nil {
 		return nil, err
 	}
-	if serves && f != nil && f.mounts > 0 {
+	if serves && f != nil && (f.mounts > 0 || f.hasStragglers()) {
 		t.Node.TellClient(r.peer, foldermsg.Wanted{})
 	}
 	return nil, nil

@@ -54,6 +54,7 @@ type job struct {
 	volumes []openedVolume // the named ones
 	mounted []fs.Ref       // the top of each of start.Mounts
 	folders []fs.Volume    // those that are live
+	paths   *heldPaths
 	// printed are the files of those that its outputs go to.
 	printed   []fs.Printed
 	streams   *streams
@@ -136,6 +137,9 @@ func (j *job) Serve(t *node.Task) (any, error) {
 			}
 			part.Of(t.Node).ended++
 			j.closeVolumes(t.Node)
+			if j.hasStragglers || j.mayLeaveVolumeUsers() {
+				j.watchStragglers(t.Node)
+			}
 			j.reservation.Release()
 			j.admission.Release()
 			j.closeNetwork(t.Node)
@@ -290,12 +294,7 @@ func (j *job) forget(n *node.Node) {
 	j.streams.orphan(n)
 	j.streams.transcript.release(n)
 	giveUpName(n, j.start.Name, j.id)
-	switch {
-	case j.hasStragglers:
-		watchStragglers(n, j.root.Job, j.folders)
-	case j.mayLeaveVolumeUsers():
-		watchStragglers(n, j.root.Job, nil)
-	case j.outlived:
+	if j.outlived && !j.hasStragglers && !j.mayLeaveVolumeUsers() { // or else its stragglers close its accounts
 		n.Spawn(&proc.Tally{Job: j.root.Job})
 	}
 	if j.outer == nil && !j.viewKept {
@@ -311,7 +310,7 @@ func (j *job) forget(n *node.Node) {
 
 func (j *job) releaseView(n *node.Node) {
 	fs.ReleaseJob(n, j.view)
-	j.releasePath(n)
+	j.paths.keep(n, -1)
 	for _, file := range j.printed {
 		file.End(n)
 	}

@@ -24,7 +24,6 @@ const carriedDir = "/host/"
 // launch starts a job's first process.
 type launch struct {
 	name      node.Ask
-	claim     *claiming
 	release   node.Ask
 	folder    node.Round
 	openedFor string // the mount point of the last named volume
@@ -126,7 +125,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if err := l.catchUp(t, j); err != nil {
 		return err
 	}
-	if err := l.claimPath(t, j); err != nil {
+	if err := l.claimPaths(t, j); err != nil {
 		return err
 	}
 	if err := l.mountFolders(t, j, account.credentials.Owner()); err != nil {

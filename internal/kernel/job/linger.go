@@ -33,7 +33,7 @@ type lookout struct {
 
 // look returns a census once it is complete, and the one before. If there was none, that has -1 threads.
 func (l *lookout) look(t *node.Task, j *job, hold bool) (now *proc.Census, before proc.Presence, _ error) {
-	return l.count(t, proc.Census{Job: j.root.Job, Hold: hold, Volumes: j.keptVolumes()})
+	return l.count(t, proc.Census{Job: j.root.Job, Hold: hold, Release: !hold, Volumes: j.keptVolumes()})
 }
 
 // count is look, with the census to begin if one is due.

@@ -2,8 +2,10 @@ package job
 
 import (
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
@@ -12,44 +14,143 @@ import (
 )
 
 // Two machines may each have a folder at one path, and so may one machine if the first folder has been moved away. A compile
-// server of one job would then take another job's paths for its own files. So a job claims its path, at a home that the path's hash gives.
+// server of one job would then take another job's paths for its own files. So a job claims its paths, at a home that their first names give.
 //
-// Invariant: all the jobs that have claimed a path have the same directory there.
+// Invariant: all the jobs that have claimed a path, or one beneath it, have the same directory there. A claim lasts while a process may use it.
 
-func init() { codec.Register(claimPath{}, releasePath{}, (*claiming)(nil)) }
+func init() {
+	codec.Register((*claimPath)(nil), releasePath{}, (*claiming)(nil), verdict{}, (*needsPaths)(nil))
+}
 
 var errPathTaken = errors.New("another job has another folder at that path")
 
-type pathClaims struct{ byPath map[string]*pathClaim }
+// A place is a path, and the folder that is there.
+type place struct {
+	message.PathClaim
+	Top foldermsg.FileID
+}
 
+func (p place) equals(other place) bool {
+	return p.Path == other.Path && p.Top == other.Top && slices.Equal(p.Way, other.Way)
+}
+
+func (p place) rivals(other place) bool {
+	if p.Path == other.Path {
+		return p.Top != other.Top
+	}
+	return p.hides(other) || other.hides(p)
+}
+
+// hides reports whether another directory than p's was at its path for a place that is beneath that.
+func (p place) hides(inner place) bool {
+	rest, isInner := strings.CutPrefix(inner.Path, p.Path)
+	if !isInner || !strings.HasPrefix(rest, "/") {
+		return false
+	}
+	steps := strings.Count(rest, "/")
+	return len(p.Way) > 0 && steps < len(inner.Way) && inner.Way[steps] != p.Way[0]
+}
+
+type pathClaims struct{ list []*pathClaim }
+
+// A pathClaim has at least one holder.
 type pathClaim struct {
-	top  foldermsg.FileID
-	jobs []message.JobID
+	place   place
+	holders []pathHolder
 }
 
-var pathClaimsPart = node.NewPart(func(*node.Node) *pathClaims { return &pathClaims{map[string]*pathClaim{}} })
-
-func hashedHome(n *node.Node, path string) node.ID {
-	return node.ID(crc32.ChecksumIEEE([]byte(path)) % uint32(n.Kernels()))
+type pathHolder struct {
+	job    message.JobID
+	anchor node.ID
 }
 
-// claimPath is answered with whether the job may have the path.
+var pathClaimsPart = node.NewPart(func(*node.Node) *pathClaims { return new(pathClaims) })
+
+func hashedHome(n *node.Node, name string) node.ID {
+	return node.ID(crc32.ChecksumIEEE([]byte(name)) % uint32(n.Kernels()))
+}
+
+func homeOfPath(n *node.Node, path string) node.ID {
+	first, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	return hashedHome(n, first)
+}
+
+func (all *pathClaims) add(p place, h pathHolder) {
+	if i := slices.IndexFunc(all.list, func(c *pathClaim) bool { return c.place.equals(p) }); i >= 0 {
+		all.list[i].holders = append(all.list[i].holders, h)
+	} else {
+		all.list = append(all.list, &pathClaim{p, []pathHolder{h}})
+	}
+}
+
+func (all *pathClaims) release(path string, job message.JobID) {
+	all.list = slices.DeleteFunc(all.list, func(c *pathClaim) bool {
+		if c.place.Path == path {
+			c.holders = slices.DeleteFunc(c.holders, func(h pathHolder) bool { return h.job == job })
+		}
+		return len(c.holders) == 0
+	})
+}
+
+// A verdict answers a claimPath. Rival is a job that has another folder at Path.
+type verdict struct {
+	Granted bool
+	Rival   message.JobID
+	Path    string
+}
+
 type claimPath struct {
-	Path string
-	Top  foldermsg.FileID
-	Job  message.JobID
+	Place place
+	Job   message.JobID
+	// Insists says that the job can have no other path. A rival is then asked whether it still needs its own.
+	Insists bool
+
+	asked verdict
+	round node.Round
 }
 
-func (r claimPath) Serve(t *node.Task) (any, error) {
-	claims := pathClaimsPart.Of(t.Node).byPath
-	if claims[r.Path] == nil {
-		claims[r.Path] = &pathClaim{top: r.Top}
+func (r *claimPath) Serve(t *node.Task) (any, error) {
+	for all := pathClaimsPart.Of(t.Node); ; r.round = (node.Round{}) {
+		if r.round.Len() == 0 {
+			i := slices.IndexFunc(all.list, func(c *pathClaim) bool { return c.place.rivals(r.Place) })
+			if i < 0 {
+				all.add(r.Place, pathHolder{r.Job, t.From})
+				return verdict{Granted: true}, nil
+			}
+			rival := all.list[i].holders[0]
+			if r.asked = (verdict{Rival: rival.job, Path: all.list[i].place.Path}); !r.Insists {
+				return r.asked, nil
+			}
+			r.round.Ask(t, rival.anchor, &needsPaths{Job: rival.job})
+		}
+		if err := r.round.Wait(); err != nil {
+			return nil, err
+		}
+		if needs, _ := r.round.Answer(0); needs.(bool) {
+			return r.asked, nil
+		}
+		all.release(r.asked.Path, r.asked.Rival)
 	}
-	claim := claims[r.Path]
-	if claim.top == r.Top {
-		claim.jobs = append(claim.jobs, r.Job)
+}
+
+// needsPaths answers whether a job that was anchored here has a process, or may yet get one that outlives it.
+type needsPaths struct {
+	Job message.JobID
+
+	look freshLook
+}
+
+func (r *needsPaths) Serve(t *node.Task) (any, error) {
+	for _, j := range part.Of(t.Node).jobs {
+		switch {
+		case j.paths == nil || j.paths.job != r.Job:
+		case j.stage <= draining && !j.discarded:
+			return true, nil
+		case j.stage <= draining:
+			return nil, j.changed.Wait(t)
+		}
 	}
-	return claim.top == r.Top, nil
+	return r.look.findsProcess(t, r.Job)
 }
 
 type releasePath struct {
@@ -58,59 +159,97 @@ type releasePath struct {
 }
 
 func (r releasePath) Serve(t *node.Task) (any, error) {
-	claims := pathClaimsPart.Of(t.Node).byPath
-	if claim := claims[r.Path]; claim != nil {
-		claim.jobs = slices.DeleteFunc(claim.jobs, func(id message.JobID) bool { return id == r.Job })
-		if len(claim.jobs) == 0 {
-			delete(claims, r.Path)
-		}
-	}
+	pathClaimsPart.Of(t.Node).release(r.Path, r.Job)
 	return nil, nil
 }
 
-// claimPath returns nil once the job has its path, if it needs one.
-func (l *launch) claimPath(t *node.Task, j *job) error {
-	i := slices.IndexFunc(j.start.Mounts, func(m message.Mount) bool { return m.Guest == j.start.JobPath && m.Dir != "" })
-	if !j.start.ClaimsPath || i < 0 {
-		return nil
-	}
-	if l.claim == nil {
-		l.claim = &claiming{job: j, claim: claimPath{j.start.JobPath, j.start.Mounts[i].Live.Top, j.id}, suspectAt: t.Node.Now() + node.Second}
-		t.Node.Spawn(l.claim)
-	}
-	switch c := l.claim; {
-	case c.granted:
-		return nil
-	case c.answered:
-		return errPathTaken
-	case t.Node.Now() < c.suspectAt:
-		return t.WakeAt(c.suspectAt)
-	case t.Silence(hashedHome(t.Node, j.start.JobPath)) >= node.LongPatience: // nobody can tell who has the path, so the job does without it
-		return errPathTaken
-	}
-	return node.ErrWait
+// heldPaths are a job's claims. They are kept by its view, by each that is yet to be answered, and by what it and its visitors leave running.
+// Its methods take nil for a job that has none.
+type heldPaths struct {
+	job     message.JobID
+	claims  []*claiming
+	keepers int
 }
 
-// claiming is the Request that makes a job's claim. It has a task of its own, which can outlast the job. The release comes after it.
+func (h *heldPaths) keep(n *node.Node, more int) {
+	if h == nil {
+		return
+	}
+	if h.keepers += more; h.keepers == 0 {
+		for _, c := range h.claims {
+			n.Post(homeOfPath(n, c.place.Path), releasePath{c.place.Path, h.job})
+		}
+	}
+}
+
+// claimPaths returns nil once the job has those that it needs.
+func (l *launch) claimPaths(t *node.Task, j *job) error {
+	if len(j.start.Claims) == 0 {
+		return nil
+	}
+	if j.paths == nil {
+		j.beginClaims(t.Node)
+	}
+	for _, c := range j.paths.claims {
+		if err := c.await(t, j); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *job) beginClaims(n *node.Node) {
+	j.paths = &heldPaths{job: j.id, keepers: 1}
+	for _, claim := range j.start.Claims {
+		if i := slices.IndexFunc(j.start.Mounts, func(m message.Mount) bool { return m.Guest == claim.Path && m.Dir != "" }); i >= 0 {
+			c := &claiming{
+				paths: j.paths, launching: j, place: place{claim, j.start.Mounts[i].Live.Top}, insists: claim.Path != j.start.JobPath, suspectAt: n.Now() + node.Second,
+			}
+			j.paths.claims = append(j.paths.claims, c)
+			j.paths.keep(n, 1)
+			n.Spawn(c)
+		}
+	}
+}
+
+// claiming is the Request that makes one claim. It has a task of its own, which can outlast the job.
 type claiming struct {
-	job               *job
-	claim             claimPath
-	ask               node.Ask
-	answered, granted bool
-	suspectAt         int64 // from then on the home is pinged
+	paths     *heldPaths
+	launching *job // nil once it has its verdict
+	place     place
+	insists   bool
+	ask       node.Ask
+	verdict   verdict
+	suspectAt int64 // from then on the home is pinged
 }
 
 func (c *claiming) Serve(t *node.Task) (_ any, err error) {
-	if c.granted, err = node.Do[bool](t, &c.ask, hashedHome(t.Node, c.claim.Path), c.claim); err == node.ErrWait {
+	request := &claimPath{Place: c.place, Job: c.paths.job, Insists: c.insists}
+	if c.verdict, err = node.Do[verdict](t, &c.ask, homeOfPath(t.Node, c.place.Path), request); err == node.ErrWait {
 		return nil, err
 	}
-	c.answered = true
-	c.job.changed.WakeAll()
+	c.launching.changed.WakeAll()
+	c.launching = nil
+	c.paths.keep(t.Node, -1)
 	return nil, nil
 }
 
-func (j *job) releasePath(n *node.Node) {
-	if j.start.ClaimsPath {
-		n.Post(hashedHome(n, j.start.JobPath), releasePath{j.start.JobPath, j.id})
+func (c *claiming) await(t *node.Task, j *job) error {
+	switch answered := c.launching == nil; {
+	case c.verdict.Granted:
+		return nil
+	case answered && c.insists:
+		return fmt.Errorf("--mount %s: job %d, or a process that it has left running, has another folder at %s, and no path may name two: end that, or name a place, as in --mount DIR:%[1]s",
+			c.place.Path, c.verdict.Rival, c.verdict.Path)
+	case answered:
+		return errPathTaken
+	case c.insists && j.stopping != nil:
+		return fmt.Errorf("the job was stopped while it waited for the kernel that knows who has %s", c.place.Path)
+	case c.insists:
+	case t.Node.Now() < c.suspectAt:
+		return t.WakeAt(c.suspectAt)
+	case t.Silence(homeOfPath(t.Node, c.place.Path)) >= node.LongPatience: // nobody can tell who has the path, so the job does without it
+		return errPathTaken
 	}
+	return node.ErrWait
 }

@@ -48,13 +48,13 @@ func (s *state) enter(n *node.Node, start *message.Start) (*job, error) {
 		return usersHome && isHome(pair) || slices.ContainsFunc(start.Env, func(own string) bool { return strings.HasPrefix(own, key+"=") })
 	})
 	start.Env, start.Dir = append(inherited, start.Env...), outer.start.Dir
-	start.Mounts, start.SaveImage, start.ClaimsPath, start.Unkept = nil, "", false, false
+	start.Mounts, start.SaveImage, start.Claims, start.Unkept = nil, "", nil, false
 	return cmp.Or(outer.outer, outer), nil
 }
 
 // visit gives a new job the files of an outer one.
 func (j *job) visit(n *node.Node, outer *job) {
-	j.outer, j.view, j.folders = outer, outer.view, outer.folders
+	j.outer, j.view, j.folders, j.paths = outer, outer.view, outer.folders, outer.paths
 	if entered := part.Of(n).find(j.start.In); entered != nil { // which may itself be a visitor
 		j.view.Network = entered.view.Network
 	}

@@ -38,8 +38,8 @@ func (p Presence) Travelling() bool { return p.Left != p.Came }
 type Census struct {
 	Job     node.Name
 	Volumes []node.Name
-	// Hold keeps the job's threads from their next instruction, until a Census without it. They still take signals, and can die.
-	Hold bool
+	// Hold keeps the job's threads from their next instruction, until a Census with Release. They still take signals, and can die.
+	Hold, Release bool
 	// Sought, unless it is empty, asks for Found.
 	Sought []caps.Cap
 
@@ -73,7 +73,9 @@ func (c *Census) Step(t *node.Task) error {
 	if !c.tour.begun() {
 		c.Soonest, c.Least = machine.Never, MaxPID
 	}
-	visit := func() node.Request { return &headcount{Job: c.Job, Volumes: c.Volumes, Hold: c.Hold, Sought: c.Sought} }
+	visit := func() node.Request {
+		return &headcount{Job: c.Job, Volumes: c.Volumes, Hold: c.Hold, Release: c.Release, Sought: c.Sought}
+	}
 	return c.tour.step(t, visit, func(answer any) node.Set {
 		h := answer.(heads)
 		c.Presence = Presence{
@@ -112,10 +114,10 @@ type heads struct {
 
 // headcount is a Census's visit.
 type headcount struct {
-	Job     node.Name
-	Volumes []node.Name
-	Hold    bool
-	Sought  []caps.Cap
+	Job           node.Name
+	Volumes       []node.Name
+	Hold, Release bool
+	Sought        []caps.Cap
 
 	found  heads
 	checks node.Round
@@ -152,7 +154,7 @@ func (r *headcount) count(task *node.Task) {
 	if r.Hold && r.found.Writing {
 		r.found.Written = fs.Written(n)
 	}
-	if a.held = r.Hold; !a.held {
+	if a.held = r.Hold || a.held && !r.Release; r.Release {
 		a.released.WakeAll()
 	}
 	for _, p := range k.Processes() {

@@ -421,7 +421,7 @@ func (s *server) endHolds() {
 // forgetOldCopies drops those of files that have gone, once they may be half of all. It is for a folder that no process uses.
 func (s *server) forgetOldCopies() {
 	const slack = 1024
-	if s.outlived || len(s.copies) < 2*s.copiesKept+slack {
+	if len(s.copies) < 2*s.copiesKept+slack {
 		return
 	}
 	underAnyAlias := func(id foldermsg.FileID) foldermsg.FileID { // see chipID

@@ -50,12 +50,12 @@ func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {
 	return h.generations.get(handle)
 }
 
-// dropUnlinked gives a new job the room of what was lately written, and has been closed and removed since.
-func (h *handles) dropUnlinked() {
-	for _, generation := range []map[foldermsg.Handle]int{h.newer, h.older} {
-		for handle, fd := range generation {
-			if st, err := statx(fd, ""); err == nil && st.links == 0 && h.open[handle] == nil {
-				h.drop(handle)
+// dropUnlinked gives a new job the room of what has been closed and removed since.
+func (g *generations[Key]) dropUnlinked(isOpen func(Key) bool) {
+	for _, generation := range []map[Key]int{g.newer, g.older} {
+		for key, fd := range generation {
+			if st, err := statx(fd, ""); err == nil && st.links == 0 && !isOpen(key) {
+				g.drop(key)
 			}
 		}
 	}
@@ -65,15 +65,20 @@ func (h *handles) close() {
 	for handle := range h.open {
 		h.release(handle)
 	}
-	for handle := range h.retained {
-		h.dropRetained(handle)
-	}
-	h.generations.close()
+	h.closeUnused()
 	h.reported.close()
 	h.footholds.close()
 	for handle := range h.watched {
 		h.unwatch(handle)
 	}
+}
+
+// closeUnused closes those that were kept in case a job should use them.
+func (h *handles) closeUnused() {
+	for handle := range h.retained {
+		h.dropRetained(handle)
+	}
+	h.generations.close()
 }
 
 // generations has two of descriptors, and closes the older one when the newer is full.

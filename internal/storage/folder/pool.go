@@ -189,7 +189,7 @@ func (p *Pool) awaitRest(ctx context.Context, o Offer) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		s := p.servers[o.Folder]
-		return s == nil || s.restsAt != "" || s.view.Serves(o.View)
+		return s == nil || s.restsAt != "" || s.jobless || s.view.Serves(o.View)
 	})
 }
 
@@ -198,7 +198,7 @@ func (p *Pool) join(share *Share, o Offer, top file, mounts *os.File, known syst
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.servers[o.Folder]
-	for ; s != nil && (s.ending || s.yieldsTo(top)); s = p.servers[o.Folder] {
+	for ; s != nil && (s.ending || s.yieldsTo(top) || top.exists() && s.yieldsToView(o.View)); s = p.servers[o.Folder] {
 		s.ending = true
 		s.stop()
 		p.mu.Unlock()
@@ -224,7 +224,7 @@ func (p *Pool) join(share *Share, o Offer, top file, mounts *os.File, known syst
 		mounts.Close()
 		return ErrNotServed
 	}
-	share.server, s.shares = s, append(s.shares, share)
+	share.server, s.shares, s.jobless = s, append(s.shares, share), false
 	if p.config.Began != nil && s.restsAt == "" {
 		p.config.Began(o, topOf(s.top))
 	}
@@ -250,13 +250,25 @@ func (s *server) yieldsTo(top file) bool {
 	return s.top.id != s.folder.Top || err != nil || now.links == 0
 }
 
-// rest closes the top if no job has the folder and none is about to, so that its disk can be unmounted. The chip's cache stays warm,
+// yieldsToView reports whether it serves only processes that jobs have left, and through other mounts than a new job needs.
+func (s *server) yieldsToView(view foldermsg.View) bool {
+	return s.jobless && len(s.shares) == 0 && s.restsAt == "" && !s.view.Serves(view)
+}
+
+func (s *server) noteJobless() {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	s.jobless = true
+}
+
+// rest closes the top if no process has the folder and no job is about to, so that its disk can be unmounted. The chip's cache stays warm,
 // and the next share brings a new descriptor.
 func (s *server) rest() {
 	s.pool.mu.Lock()
 	defer s.pool.mu.Unlock()
 	if s.idle && len(s.shares) == 0 && s.restsAt == "" {
 		s.restsAt = cmp.Or(topOf(s.top).Path, "/")
+		s.handles.reported.close() // of what was reported after Idle, which no poll will age
 		s.top.close()
 		s.mounts.close()
 		s.top.fd = -1
@@ -456,7 +468,7 @@ func (sh *Share) Mounts() int { return int(sh.mounts.Load()) }
 func (sh *Share) Finish() { sh.finished.Store(true) }
 
 // Close gives the share up. A server that does not linger has stopped when its last share's Close returns.
-// After Finish, any other has closed the folder by then, unless another job has that, or the chip is silent for LeaveWithin.
+// After Finish, any other has closed the folder by then, unless another job or a process that one has left has that, or the chip is silent for LeaveWithin.
 func (sh *Share) Close() {
 	s := sh.server
 	s.pool.mu.Lock()

@@ -63,6 +63,8 @@ type server struct {
 	view   foldermsg.View
 	// restsAt is where the top was when its descriptor was closed, or "": see rest.
 	restsAt string
+	// jobless says that the chip has told it that the folder has no job, and that no share has come since.
+	jobless bool
 	// leavers are closed once it rests, or is not about to: see Share.Close.
 	leavers []chan struct{}
 
@@ -418,8 +420,9 @@ func (s *server) handle(ctx context.Context, message any) error {
 		return s.takeDate(ctx, m)
 	case foldermsg.Idle:
 		s.outlived = m.InUse
+		s.noteJobless()
 		s.dropLocks(isInherited)
-		return s.becomeIdle()
+		return s.endJobs()
 	case foldermsg.Wanted:
 		s.dismiss()
 		return nil
@@ -479,7 +482,8 @@ func (s *server) serve(ctx context.Context, request any) error {
 		return s.trace(ctx, m)
 	case foldermsg.Check:
 		if m.Starts && !s.folder.Sparse { // where each program is a job
-			s.handles.dropUnlinked()
+			s.handles.dropUnlinked(func(h foldermsg.Handle) bool { return s.handles.open[h] != nil })
+			s.handles.reported.dropUnlinked(func(foldermsg.FileID) bool { return !s.outlived }) // or else Idle has, but for those of other jobs
 		}
 		if looks := s.largeDoubts(); looks != nil {
 			if err := s.report(ctx, looks); err != nil {
@@ -524,16 +528,14 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	return s.offerLocks(ctx, m.Journal)
 }
 
-func (s *server) becomeIdle() error {
-	s.idle, s.recent, s.fetches, s.idleAt = true, nil, 0, time.Now().UnixNano()
-	clear(s.inUse)
-	s.dropViews()
+// endJobs follows the last. While a process of theirs is left, all that the server knows and holds for that stays.
+func (s *server) endJobs() error {
+	s.fetches, s.idleAt = 0, time.Now().UnixNano()
 	clear(s.unlinked)
-	s.forgetOldCopies()
-	s.handles.close()
-	s.dropAllRemoved()
 	clear(s.ledger.left)
-	clear(s.ledger.views)
+	if s.handles.closeUnused(); !s.outlived {
+		s.becomeIdle()
+	}
 	s.abandoned, s.guarded, s.jobsLimits = nil, nil, nil
 	s.renewGuard()
 	s.rest()
@@ -543,6 +545,16 @@ func (s *server) becomeIdle() error {
 		return errDiverged
 	}
 	return nil
+}
+
+func (s *server) becomeIdle() {
+	s.idle, s.recent = true, nil
+	clear(s.inUse)
+	s.dropViews()
+	s.forgetOldCopies()
+	s.handles.close()
+	s.dropAllRemoved()
+	clear(s.ledger.views)
 }
 
 // renewGuard enforces the limits of all the folder's jobs, of the present shares, and of those whose jobs may have gone on without them. It returns the present ones.

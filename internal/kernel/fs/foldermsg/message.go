@@ -157,7 +157,7 @@ type Date struct {
 	Latest []Timeline
 }
 
-// AskIfWanted follows the end of a job. It is answered with Wanted if another has the folder, and otherwise Idle comes or has come.
+// AskIfWanted follows the end of a job. It is answered with Wanted if another has the folder, or a process that one has left, and otherwise Idle comes or has come.
 type AskIfWanted struct{}
 
 // Wanted says that no Idle is about to come.
@@ -172,7 +172,8 @@ type Dismissed struct{}
 // Idle says that no job has the folder, and that all its changes are synced. If the server detaches while that is so, the chip
 // forgets the folder and its Journal, unless another is standing by.
 type Idle struct {
-	// InUse says that a process which has outlived its job has something open there. Another Idle follows when none has.
+	// InUse says that a process which has outlived its job may use it. The server then goes on as for a job, but for Guard and Retain.
+	// Another Idle follows when none may.
 	InUse bool
 }
 

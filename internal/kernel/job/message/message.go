@@ -61,9 +61,10 @@ type Start struct {
 	Folder image.Hash
 	// Dir is the host's path of the folder that was given with --dir, for people.
 	Dir string
-	// JobPath is the Guest of the mount that /job is a link to, if it is one. ClaimsPath has the job refused while another has another folder there.
-	JobPath    string
-	ClaimsPath bool
+	// JobPath is the Guest of the mount that /job is a link to, if it is one.
+	JobPath string
+	// Claims have the job refused while another has another folder at one of those paths.
+	Claims []PathClaim
 	// Root, if it is set, is the image with a directory at every mount point. The next four need it.
 	// Its "job" may be a symbolic link to one of them.
 	Root image.Hash
@@ -151,6 +152,13 @@ func (s *Start) Trees() []image.Hash {
 		trees = append(trees, m.Folder)
 	}
 	return trees
+}
+
+// A PathClaim is of the Guest of a live Mount.
+type PathClaim struct {
+	Path string
+	// Way has the directory that the client finds for the path, and then those for each shorter one.
+	Way []foldermsg.FileID
 }
 
 // A Mount is a folder that appears at Guest, which is clean and absolute.
