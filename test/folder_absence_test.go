@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -85,13 +86,14 @@ func TestAJobWaitsForItsFolder(t *testing.T) {
 		list     = `find . -printf '%p %M %n %l\n' | sort; find . -type f -exec cksum {} + | sort`
 	)
 	tests := map[string]func(*testing.T, *machine){
-		"a file that it had locked has changed": func(t *testing.T, m *machine) {
+		"the host waits for a file that it has locked": func(t *testing.T, m *machine) {
 			dir := folderWith(t, "echo old >table")
 			job := m.leave(t, dir, "exec 4>>table; flock 4", "echo job >>table")
-			onHost(t, dir, "flock table sh -c 'echo host >>table'")
+			host := begin(t, in(dir, exec.CommandContext(within(t, 1), "flock", "table", "sh", "-c", "echo host >>table")))
 			job.run()
-			job.collect(125, "table")
-			expectKept(t, dir, &job.stderr, "host", "job")
+			job.collect(0)
+			host.ends(0)
+			expect(t, "the table", onHost(t, dir, "cat table"), "old\njob\nhost\n")
 		},
 	}
 	for name, c := range map[string]struct{ before, host, job string }{

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"rookery/internal/harness/rig"
 )
@@ -29,16 +30,14 @@ func TestAJobLosesANameThatTheHostWinsWhileTheServerRestarts(t *testing.T) {
 
 func TestALostLockCoversTheJobsOtherFolders(t *testing.T) {
 	t.Parallel()
-	locks, data := folderWith(t, ": >lock"), folderWith(t, "echo 1 >count")
-	m := remoteMachine(t)
-	sh := m.shell(t, "--dir", locks, "--mount", data+":/data")
-	sh.enter("exec 7<lock; flock 7; read n </data/count\n")
-	sh.do(":")
-	sh.kill()
-	onHost(t, locks, "flock lock sh -c 'echo 2 >"+data+"/count'")
-	m.attach(sh)
-	sh.do("echo $((n+1)) >/data/count")
-	sh.exits(125, "had read it under a lock")
+	m, data := remoteMachine(t), folderWith(t, "echo 1 >count")
+	c := m.contest(t, "flock 7; read n </data/count; mkfifo /tmp/go$$; echo $$ >pid; (read x </tmp/go$$; echo job >/data/count) &", "--mount", data+":/data")
+	c.loseLock()
+	onHost(t, c.dir, "flock lock sh -c 'echo 2 >"+data+"/count'")
+	time.Sleep(trustSpan)
+	m.job(t, "echo >/tmp/go"+onHost(t, c.dir, "tr -d '\n' <pid")).ends(0)
+	c.wantStopped(m)
+	expect(t, "the count", onHost(t, data, "cat *"), "2\n")
 }
 
 func TestAKeptLockBlamesNothingInTheJobsOtherFolders(t *testing.T) {

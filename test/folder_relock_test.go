@@ -1,15 +1,19 @@
 package test
 
 import (
+	"io"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 )
 
-// The job still holds its lock when the folder comes back, so the new server must take it again.
+// The job still holds its lock when the folder comes back, so the new server must have it.
 func TestAJobKeepsItsLockThroughAnAbsence(t *testing.T) {
 	t.Parallel()
 	m, dir := remoteMachine(t), folderWith(t, ": >lock")
@@ -30,30 +34,171 @@ func TestAJobKeepsItsLockThroughAnAbsence(t *testing.T) {
 // increment is a script that adds one to the file "count" under a lock.
 const increment = `locked wait sh -c 'read n <count; echo $((n + 1)) >count'`
 
-// The job has read a count under its lock when the lock goes with the server. The host then takes it, and changes the count.
-// A server of the chip's own loses none.
-func TestAnUpdateUnderALostLockIsAConflict(t *testing.T) {
+// The job has read a count under its lock, for which the host waits, when its server is lost.
+func TestALockOutlastsItsServer(t *testing.T) {
 	onLastingMachines(t, func(t *testing.T, m *machine) {
 		for _, read := range []string{"flock 7; read n <count", "exec 6<count; sleep 0.1; flock 7; read n <&6"} {
-			dir := folderWith(t, ": >lock; echo 0 >count")
-			sh := m.shell(t, "--dir", dir)
-			sh.enter("exec 7<lock; " + read + "\n")
-			sh.do(":")
-			host := begin(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-c", withLock["flock"]+increment)))
-			waitUntil(t, "the host waits for the lock", func() bool { return strings.Contains(hostLocks(t, dir), "->") })
-			m.killServer(sh)
-			if !m.clientServes { // the chip's next server has the lock
-				sh.do("echo $((n + 1)) >count; flock -u 7")
-				host.ends(0)
-				sh.exits(0)
-				expect(t, "the count", onHost(t, dir, "cat count"), "2\n")
-				continue
-			}
-			host.ends(0)
-			sh.do("echo $((n + 1)) >count; flock -u 7")
-			sh.exits(125, "lock")
+			c := m.contest(t, read)
+			m.killServer(c.job)
+			c.wantBothUpdates()
 		}
 	})
+}
+
+func TestALockOutlastsDownAndItsKeeper(t *testing.T) {
+	t.Parallel()
+	m := localMachine(t)
+	c := m.contest(t, "flock 7; read n <count")
+	old := c.keeper()
+	killAndAwait(must(rig.Hold(old))(t))
+	c.keeper()
+	run(t, on(t, m.chip, "down"))
+	run(t, on(t, m.chip, "up"))
+	c.wantBothUpdates()
+}
+
+func TestAProcessThatOutlivesItsJobKeepsItsLock(t *testing.T) {
+	t.Parallel()
+	m, dir := localMachine(t), folderWith(t, ": >lock; echo 0 >count")
+	m.job(t, "mkfifo /tmp/go; exec 7<lock; flock 7; setsid sh -c 'read n <count; read x </tmp/go; echo $((n + 1)) >count' </dev/null >/dev/null 2>&1 &", "--dir", dir).ends(0)
+	host := begin(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-c", withLock["flock"]+increment)))
+	waitUntil(t, "the host waits for the lock", func() bool { return strings.Contains(hostLocks(t, dir), "->") })
+	run(t, on(t, m.chip, "down"))
+	run(t, on(t, m.chip, "up"))
+	m.job(t, "read n <count; test $n = 0; echo >/tmp/go", "--dir", dir).ends(0)
+	host.ends(0)
+	expect(t, "the count", onHost(t, dir, "cat count"), "2\n")
+}
+
+// The keeper goes with the server, as at a reboot. The job is by then waiting to write what it has worked out.
+func TestAJobThatHasLostItsLockIsStopped(t *testing.T) {
+	t.Parallel()
+	m := remoteMachine(t)
+	c := m.contest(t, "flock 7; read n <count")
+	c.job.enter("mkfifo /tmp/go$$; echo $$ >pid; (trap 'echo last >count' TERM; read x </tmp/go$$; echo job >count) &\n")
+	c.job.do(":")
+	c.loseLock()
+	c.host.ends(0)
+	time.Sleep(trustSpan)
+	m.job(t, "echo >/tmp/go"+onHost(t, c.dir, "tr -d '\n' <pid")).ends(0)
+	m.awaitBlocked(c.job)
+	c.wantStopped(m)
+	expect(t, "the count", onHost(t, c.dir, "cat count"), "1\n")
+	expect(t, "the files", onHost(t, c.dir, "echo *"), "count lock pid\n")
+}
+
+// No server comes to tell the keeper.
+func TestALockEndsWithAJobThatIsDiscardedWhileItsFolderIsAway(t *testing.T) {
+	t.Parallel()
+	m := remoteMachine(t)
+	c := m.contest(t, "flock 7")
+	id := m.listing(c.job).ID.String()
+	c.job.kill()
+	run(t, m.client(t, true, "kill", "--discard", id))
+	c.host.ends(0)
+}
+
+// Each has one more group than the chip, so that the chip's own server is not theirs.
+func TestALockOfAnEmulatedProgramOutlastsAnother(t *testing.T) {
+	t.Parallel()
+	need.Root(t, "to add a group")
+	m, dir := localMachine(t), folderWith(t, ": >lock")
+	program := compile(t, crossCompiler, "testdata/lock_holder.c")
+	start := func(args ...string) (*exec.Cmd, io.Closer) {
+		cmd := in(dir, rookery(t).With("ROOKERY_STATE", m.chip.State).Command(within(t, 1), append([]string{"riscv64", program}, args...)...))
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Groups: []uint32{4242}}}
+		input, output := must(cmd.StdinPipe())(t), must(cmd.StdoutPipe())(t)
+		must(0, cmd.Start())(t)
+		must(output.Read(make([]byte, 16)))(t)
+		return cmd, input
+	}
+	first, firstInput := start()
+	holder, holdersInput := start("lock")
+	host := begin(t, in(dir, exec.CommandContext(within(t, 1), "flock", "lock", "test", "-e", "done")))
+	waitUntil(t, "the host waits for the lock", func() bool { return strings.Contains(hostLocks(t, dir), "->") })
+	firstInput.Close()
+	must(0, first.Wait())(t)
+	holdersInput.Close()
+	must(0, holder.Wait())(t)
+	host.ends(0)
+}
+
+// Each holds one byte, and asks for the next one's. The last is the host's, and the others are jobs'.
+func TestADeadlockWithTheHostEndsAJobsWait(t *testing.T) {
+	t.Parallel()
+	m, dir := localMachine(t), folderWith(t, ": >lock")
+	native := compile(t, "gcc", "testdata/lock_circle.c")
+	onHost(t, dir, "cp "+compile(t, crossCompiler, "testdata/lock_circle.c")+" guest")
+	for _, jobs := range []int{1, 2} {
+		var all []*session
+		for i := range jobs + 1 {
+			args := []string{strconv.Itoa(i), strconv.Itoa((i + 1) % (jobs + 1))}
+			if i < jobs {
+				all = append(all, m.job(t, "./guest "+strings.Join(args, " "), "--dir", dir))
+			} else {
+				all = append(all, begin(t, in(dir, exec.CommandContext(within(t, 1), native, args...))))
+			}
+			all[i].await("held")
+		}
+		onHost(t, dir, ": >go")
+		var said string
+		for _, s := range all {
+			said += s.ends(0)
+		}
+		expect(t, "how many met a deadlock", strconv.Itoa(strings.Count(said, "deadlock")), "1")
+		onHost(t, dir, "rm go")
+	}
+}
+
+// A contest is a job that has the file "lock" as its descriptor 7 and has locked it, and a program of the host's that waits to increment.
+type contest struct {
+	*testing.T
+	dir  string
+	job  *shell
+	host *session
+}
+
+func (m *machine) contest(t *testing.T, script string, flags ...string) contest {
+	dir := folderWith(t, ": >lock; echo 0 >count")
+	sh := m.shell(t, append(flags, "--dir", dir)...)
+	sh.enter("exec 7<lock; " + script + "\n")
+	sh.do(":")
+	host := begin(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-c", withLock["flock"]+increment)))
+	waitUntil(t, "the host waits for the lock", func() bool { return strings.Contains(hostLocks(t, dir), "->") })
+	return contest{t, dir, sh, host}
+}
+
+func (c contest) wantBothUpdates() {
+	c.job.do("echo $((n + 1)) >count; flock -u 7")
+	c.host.ends(0)
+	c.job.exits(0)
+	expect(c.T, "the count", onHost(c.T, c.dir, "cat count"), "2\n")
+}
+
+// keeper returns the process that keeps the lock. It is named after a ledger of the server that has the file open.
+func (c contest) keeper() (pid int) {
+	waitUntil(c.T, "the lock has a keeper", func() bool {
+		servers := `$(find /proc/[0-9]*/fd -lname "$(pwd -P)/lock" -printf '%h\n' 2>/dev/null | sort -u)`
+		for term := range strings.Lines(onHost(c.T, c.dir, "find /dev/null "+servers+` -lname '*.term' -printf '%l\n' 2>/dev/null || :`)) {
+			for _, pid = range processesNaming(strings.TrimSuffix(term, ".term\n")) {
+				return true
+			}
+		}
+		return false
+	})
+	return pid
+}
+
+// loseLock is for a job with --connect.
+func (c contest) loseLock() {
+	keeper := must(rig.Hold(c.keeper()))(c.T)
+	c.job.kill()
+	killAndAwait(keeper)
+}
+
+func (c contest) wantStopped(m *machine) {
+	attach := begin(c.T, m.client(c.T, false, "attach", m.listing(c.job).ID.String()))
+	attach.ends(125, "lost its lock")
 }
 
 // hostLocks returns Linux's lines for the locks on the file "lock". In a pid namespace, /proc/locks leaves out one that

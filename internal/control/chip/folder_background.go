@@ -35,17 +35,40 @@ const (
 	backgroundLinger = 100 * time.Millisecond
 	// backgroundPatience is how long a server that is awake waits for a chip of which no host answers. `attach` starts another.
 	backgroundPatience = 24 * time.Hour
-	// listenerFD is the socket that a background server is started with.
+	// listenerFD is the socket that a background server or a lock keeper is started with.
 	listenerFD = 3
 )
 
-// A backgroundBrief is the standard input of a background server. It has the key, so it is never in a file.
-type backgroundBrief struct {
-	Site         string
+// A chipBrief is in the standard input of a process that outlives its starter. It has the key, so it is never in a file.
+type chipBrief struct {
+	State        string
 	Dir          statedir.Dir
 	Entry        int
 	EntryAddress string
 	Decrees      []members.Decree
+}
+
+func (c *Chip) brief() chipBrief {
+	return chipBrief{c.State, c.Dir, c.Entry, c.EntryAddress, c.Membership().Decrees()}
+}
+
+func (b chipBrief) open() *Chip {
+	c := &Chip{Dir: b.Dir}
+	c.State, c.Entry, c.EntryAddress = b.State, b.Entry, b.EntryAddress
+	c.Instances().Knowing(b.Decrees)
+	return c
+}
+
+func readBrief(brief any) error {
+	if err := json.NewDecoder(os.Stdin).Decode(brief); err != nil {
+		return fmt.Errorf("reading what the chip is: %w", err)
+	}
+	return nil
+}
+
+type backgroundBrief struct {
+	Chip chipBrief
+	Site string
 }
 
 // backgroundSite is that of this process's user, namespaces, root and key, and of all else that a server inherits and its jobs would feel.
@@ -128,20 +151,22 @@ func (c *Chip) launchBackground(site folderSite, listener *net.UnixListener) err
 		return err
 	}
 	defer socket.Close()
-	stdin, brief, err := os.Pipe()
+	return launchDetached([]string{process.FoldersCommand, c.State, process.BackgroundFlag}, site.process().Log(), socket, backgroundBrief{c.brief(), site.dir})
+}
+
+// launchDetached starts a process in a session of its own, which is to call readBrief.
+func launchDetached(args []string, log string, listener *os.File, brief any) error {
+	stdin, feed, err := os.Pipe()
 	if err != nil {
 		return err
 	}
-	defer brief.Close()
-	pid, err := process.Launch{
-		Args: []string{process.FoldersCommand, c.State, process.BackgroundFlag}, Stdin: stdin, Sockets: []*os.File{socket},
-		Output: site.process().Log(), Sys: syscall.SysProcAttr{Setsid: true},
-	}.Start()
+	defer feed.Close()
+	pid, err := process.Launch{Args: args, Stdin: stdin, Sockets: []*os.File{listener}, Output: log, Sys: syscall.SysProcAttr{Setsid: true}}.Start()
 	if stdin.Close(); err != nil {
 		return err
 	}
 	go process.Reap(pid)
-	_ = json.NewEncoder(brief).Encode(backgroundBrief{site.dir, c.Dir, c.Entry, c.EntryAddress, c.Membership().Decrees()}) // or else the connection ends too
+	_ = json.NewEncoder(feed).Encode(brief) // or else the connection ends too
 	return nil
 }
 
@@ -158,15 +183,12 @@ func (c *Chip) removeAbandonedSites() {
 }
 
 // serveInBackground is the life of a background server.
-func serveInBackground(ctx context.Context, state string) error {
+func serveInBackground(ctx context.Context) error {
 	var brief backgroundBrief
-	if err := json.NewDecoder(os.Stdin).Decode(&brief); err != nil {
-		return fmt.Errorf("reading what the chip is: %w", err)
+	if err := readBrief(&brief); err != nil {
+		return err
 	}
-	c := &Chip{Dir: brief.Dir}
-	c.State, c.Entry, c.EntryAddress = state, brief.Entry, brief.EntryAddress
-	c.Instances().Knowing(brief.Decrees)
-	site := siteIn(brief.Site)
+	c, site := brief.Chip.open(), siteIn(brief.Site)
 	inherited := os.NewFile(listenerFD, "the server's socket")
 	listener, err := net.FileListener(inherited)
 	if inherited.Close(); err != nil {

@@ -36,8 +36,6 @@ const (
 	folderSocket = "folders.socket" // in processes/
 	// folderLinger is how long the chip's cache of a folder stays warm after its last job.
 	folderLinger = 10 * time.Minute
-	// lockerFD is the first of the sockets of a folder.Locker, if the server has been given them.
-	lockerFD = 3
 )
 
 type folderRequest struct {
@@ -82,7 +80,7 @@ func serveFolders(state string, flags []string) error {
 	ballast := make([]byte, 32<<20) // takes no memory itself, and keeps a small heap from being collected all the time
 	defer runtime.KeepAlive(ballast)
 	if slices.Contains(flags, process.BackgroundFlag) {
-		return serveInBackground(ctx, state)
+		return serveInBackground(ctx)
 	}
 	c, err := Open(state)
 	if err != nil {
@@ -101,9 +99,6 @@ func serveFolders(state string, flags []string) error {
 	}
 	config := c.FolderConfig()
 	config.Linger, config.Supervised = folderLinger, true
-	if slices.Contains(flags, process.LockerFlag) {
-		config.Locker = folder.OpenLocker(lockerFD, lockerFD+1)
-	}
 	s := c.newFolderService(c.hostSite(), config)
 	go s.accept(listener)
 	isDisowned := c.FolderProcess().WatchClaim()

@@ -45,7 +45,7 @@ func (c *Chip) ShareFolder(ctx context.Context, dir *os.File, o folder.Offer, re
 	if !c.IsOutside() && !c.OwnerServes {
 		shared, err = c.shareWithServer(ctx, &handover{chip: c, dir: dir, offer: o}, report)
 	}
-	if err == errOtherAccount && !c.IsTemporary() && !c.OwnerServes && o.Sparse == 0 {
+	if err == errOtherAccount && !c.IsTemporary() && !c.OwnerServes {
 		shared, err = c.shareWithServer(ctx, &handover{chip: c, dir: dir, offer: o, background: true}, report)
 	}
 	if err == errOtherAccount || err == errHostLost {
@@ -80,7 +80,7 @@ func (c *Chip) FolderConfig() folder.Config {
 	config := folder.Config{Dial: c.dialGateway, Contents: contents{c.JobFiles(), c}, Own: ownFolders{}, Now: c.Instances().Clock}
 	config.DatesChip, config.Clock = len(c.Hosts) < 2 && !c.IsOutside(), crc32.ChecksumIEEE([]byte(c.State))|1
 	if config.Account = c.folderAccount(); !c.IsTemporary() {
-		config.Ledgers = c.ledgerFolder
+		config.Ledgers, config.StartKeeper = c.ledgerFolder, c.startKeeper
 	}
 	return config
 }
@@ -105,7 +105,7 @@ var sweepLedgers sync.Once
 // abandoned is the age at which the files of a server that was killed are removed.
 const abandoned = 30 * 24 * time.Hour
 
-// removeAbandonedLedgers removes those of servers that were killed long ago, and their folderRecords.
+// removeAbandonedLedgers removes those of servers that were killed long ago, their folderRecords, and their lock keepers' sockets.
 func removeAbandonedLedgers(dir string) {
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
@@ -114,7 +114,7 @@ func removeAbandonedLedgers(dir string) {
 		if err != nil || time.Since(info.ModTime()) <= abandoned {
 			continue
 		}
-		if strings.HasPrefix(e.Name(), recordPrefix) {
+		if strings.HasPrefix(e.Name(), recordPrefix) || e.Type() == os.ModeSocket {
 			os.Remove(filepath.Join(dir, e.Name()))
 		} else if isLog {
 			os.Remove(stem + ".witness") // a link that a server has left by dying in an unlink or a link

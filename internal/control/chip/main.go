@@ -11,10 +11,10 @@ import (
 	"rookery/internal/storage/store"
 )
 
-// Main returns at once, unless this process was started as an instance, a supervisor, a folder server, a rescuer or a trim: then it does
+// Main returns at once, unless this process was started as an instance, a supervisor, a folder server, a lock keeper, a rescuer or a trim: then it does
 // that work and exits. Call it first in main, or in TestMain.
 func Main() {
-	if len(os.Args) < 3 || !slices.Contains([]string{process.InstanceCommand, process.SupervisorCommand, process.FoldersCommand, process.RescuerCommand, process.TrimCommand}, os.Args[1]) {
+	if len(os.Args) < 3 || !slices.Contains([]string{process.InstanceCommand, process.SupervisorCommand, process.FoldersCommand, process.LocksCommand, process.RescuerCommand, process.TrimCommand}, os.Args[1]) {
 		return
 	}
 	// Linux has named it after the link that it was started by. The name is only for people.
@@ -27,6 +27,8 @@ func Main() {
 		err = supervisor.Main(state, rest, tendAlone)
 	case process.FoldersCommand:
 		err = serveFolders(state, rest)
+	case process.LocksCommand:
+		err = keepLocks()
 	case process.RescuerCommand:
 		err = serveRescues(state)
 	case process.TrimCommand:

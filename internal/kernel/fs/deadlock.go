@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
 
@@ -87,6 +88,56 @@ func (w *lockWait) end(n *node.Node) {
 		w.since = 0
 		n.Tell(registerOf(n, w.pid), leaveWait{w.pid})
 	}
+}
+
+// A hostCircle looks for one that runs through the host's programs. The chip is not told when their waits end, so what a server says
+// of them serves for one probe, and is asked for again after a pause that grows.
+type hostCircle struct {
+	// blocker is the process that they wait for, until the probe is over.
+	blocker       int32
+	pause, nextAt int64
+}
+
+const leastCirclePause, mostCirclePause = 100 * node.Millisecond, 2 * node.Second
+
+// follow is for a lock that the host has refused. It reports whether the next try is to ask what the holder waits for.
+func (c *hostCircle) follow(n *node.Node, wanted lock, awaited foldermsg.Awaited) bool {
+	if wanted.Owner.PID == 0 {
+		return false
+	}
+	if awaited.File != 0 {
+		locks, hosts := locksOn(n, fileOf(awaited.File)), lock{Type: awaited.Range.Type, First: awaited.Range.First, Last: awaited.Range.Last}
+		for _, l := range slices.Backward(locks) {
+			if hosts.conflicts(l) && c.blocker != wanted.Owner.PID {
+				c.blocker = l.Owner.PID
+			}
+		}
+	}
+	if n.Now() < c.nextAt {
+		return false
+	}
+	waited := c.pause > 0
+	c.pause = min(max(2*c.pause, leastCirclePause), mostCirclePause)
+	c.nextAt = n.Now() + c.pause
+	return waited
+}
+
+// step returns nil, ErrWait or EDEADLK.
+func (c *hostCircle) step(t *node.Task, r *setLock) error {
+	switch c.blocker {
+	case 0:
+		return nil
+	case r.Lock.Owner.PID:
+		return abi.EDEADLK
+	}
+	r.wait = cmp.Or(r.wait, &lockWait{pid: r.Lock.Owner.PID})
+	r.wait.block(c.blocker)
+	err := r.wait.step(t)
+	if err != node.ErrWait {
+		c.blocker = 0
+		r.wait.block(0)
+	}
+	return err
 }
 
 func removeOne[T comparable](lists map[int32][]T, pid int32, item T) {

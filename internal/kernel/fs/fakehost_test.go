@@ -119,7 +119,9 @@ type fakeServer struct {
 	inbox, outbox []any
 	told          map[*fakeFile]map[string]foldermsg.Stat
 	flocks        map[*fakeFile]int16
-	retained      map[foldermsg.Handle]*fakeFile
+	// keepsLocks has them outlast each loss of the server.
+	keepsLocks bool
+	retained   map[foldermsg.Handle]*fakeFile
 
 	// These outlast an attachment, as a ledger does.
 	results map[uint64]foldermsg.Result
@@ -142,6 +144,11 @@ func (s *fakeServer) step() {
 	switch m := m.(type) {
 	case foldermsg.Serving:
 		s.term = m.Term
+		for _, handle := range slices.Sorted(maps.Keys(s.files)) {
+			if kind, has := s.flocks[s.files[handle]]; has && kind != abi.F_UNLCK {
+				s.outbox = append(s.outbox, foldermsg.Kept{Files: []foldermsg.KeptFile{{File: handle, Since: 1}}})
+			}
+		}
 	case foldermsg.Change:
 		if result, made := s.results[m.Number]; !made || result.Errno != 0 {
 			s.results[m.Number] = s.change(&m)

@@ -28,7 +28,8 @@ import (
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
 // folder_open.go, folder_retained.go, folder_kept.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,
-// folder_stragglers.go what a job's processes keep when it has ended, folder_blocked.go what follows a server's loss, and folder_absence.go what follows a server's return.
+// folder_stragglers.go what a job's processes keep when it has ended, folder_blocked.go what follows a server's loss, and
+// folder_inquest.go and folder_absence.go what follows a server's return.
 
 func init() {
 	codec.Register(Volume{}, (*mountFolder)(nil), unmountFolder{}, noteDangling{}, noteXattr{}, noteOwner{})
@@ -153,8 +154,8 @@ type folder struct {
 	excerpts excerptLoan
 	// users are the kernels that have looked names up in it.
 	users node.Set
-	// locked has the files on which its server holds locks, each with the mount that took the last.
-	locked  map[node.Name]uint32
+	// locked has the files on which its server has last been known to hold locks, and for whom.
+	locked  map[node.Name][]locker
 	absence absence
 }
 
@@ -202,7 +203,7 @@ func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 	g.lastNumber++
 	f := &folder{
 		name: name, number: g.lastNumber, journal: journal{name: n.Random()},
-		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
+		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name][]locker{},
 		held: map[node.Name]int{}, holds: map[node.Name]*holder{}, terms: map[uint32]foldermsg.Terms{}, offers: map[machine.Peer]*offer{},
 		anchors: map[uint32]node.ID{}, followed: map[node.Name]bool{}, keepers: map[node.Name]node.Set{},
 		stragglers: map[uint32]int{}, settled: map[uint32]bool{},
@@ -356,6 +357,9 @@ func (u unmountFolder) Deliver(n *node.Node, _ node.ID) {
 	delete(f.settled, u.Mount)
 	f.setTerms(n, u.Mount, foldermsg.Terms{})
 	g.takeCutFiles(n, f)
+	if f.absence.barred {
+		g.reviewBars(n)
+	}
 	g.tidy(n, f)
 	g.changed.WakeAll()
 }

@@ -2,7 +2,6 @@ package fs
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -11,9 +10,8 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// Jobs wait while a folder has no server (folder_heartbeat.go), and until the next has caught up. But their locks may go with the old one.
-// So each kernel notes the first read or mapping that follows each open. When a server is back, a file that the host has changed is
-// a conflict if it was locked, or was read under a lock that was lost.
+// Jobs wait while a folder has no server (folder_heartbeat.go), until the doubt of their locks is over (folder_inquest.go), and until the
+// next server has caught up. Each kernel notes its opens, which show whom the loss of a removed file concerns (folder_nameless.go).
 
 func init() { codec.Register(takeReads{}, reads{}, (*catchUp)(nil), (*relock)(nil)) }
 
@@ -28,12 +26,12 @@ type absence struct {
 	// missed says that the chip may have missed changes for want of a server, and catchingUp counts the catchUps that are under way.
 	missed     bool
 	catchingUp int
-	// lockers has, for each file that is locked, when each mount first took a lock on it.
-	lockers map[node.Name][]mountRead
-	lost    map[node.Name]*lostLock
-	// kin has, by mount, all the mounts of its job. kinLocks are those that were lost since the last catchUp.
-	kin      map[uint32][]folderMount
-	kinLocks []kinLock
+	// doubted has the locks that the inquest is about. barred says that this one, or one of a kin's, keeps the folder out of reach.
+	doubted map[node.Name]*doubtedLock
+	inquest *inquest
+	barred  bool
+	// kin has, by mount, the other folders of its job.
+	kin map[uint32][]Volume
 	// kept says that the present server has locks which no job may want.
 	kept bool
 	// adrift has the removed files that the next server may have kept, and what is to be reported if it has not.
@@ -42,91 +40,10 @@ type absence struct {
 	times foldermsg.Timeline
 }
 
-// A lostLock stands for the locks on one file that a server has taken away with it, until a later one shows that no harm can have come of that.
-type lostLock struct {
-	mount   uint32 // as in folder.locked
-	lockers []mountRead
-	// term is that of the first server to have lost them.
-	term uint64
-	// endedAfter is 0, unless that server had been asked to give them all up. Then it is the last change that went before.
-	endedAfter uint64
-	// forGood says that a later server has caught up, and had not kept them. The blames wait for that.
-	forGood bool
-	blames  []blame
-}
-
-// loseLocks is for a server that has gone, while the journal and the questions are still as it left them.
-func (g *gateway) loseLocks(f *folder) {
-	a, ending := &f.absence, map[node.Name]uint64{}
-	for _, q := range f.questions {
-		if q.sent && q.endsLocks() && q.after <= f.journal.heard {
-			f.noteLocks(q.subject, nil, 0, 0)
-		} else if q.sent && q.endsLocks() {
-			ending[q.subject] = q.after
-		}
-	}
-	if a.lost == nil {
-		a.lost = map[node.Name]*lostLock{}
-	}
-	for _, file := range slices.SortedFunc(maps.Keys(f.locked), compareInodes) {
-		l := &lostLock{term: f.journal.term, endedAfter: ending[file]}
-		if earlier := a.lost[file]; earlier != nil {
-			l, earlier.endedAfter = earlier, 0
-		}
-		l.mount, l.lockers, a.lost[file] = f.locked[file], append(l.lockers, a.lockers[file]...), l
-		g.tellKin(f, l, a.lockers[file])
-	}
-	a.kept, a.missed = false, a.missed || len(f.locked) > 0
-}
-
-// noteMade forgets the locks whose own server had made all that was written under them, though it did not live to say so.
-func (a *absence) noteMade(result *foldermsg.Result) {
-	for _, file := range slices.SortedFunc(maps.Keys(a.lost), compareInodes) {
-		if l := a.lost[file]; l.endedAfter == result.Number && result.Term <= l.term {
-			delete(a.lost, file)
-		}
-	}
-}
-
-// takeKept is for locks that no program of the host's can have had meanwhile.
-func (g *gateway) takeKept(n *node.Node, f *folder, files []foldermsg.KeptFile) {
-	a := &f.absence
-	for _, kept := range files {
-		if l := a.lost[fileOf(kept.File)]; l != nil && kept.Since <= l.term {
-			delete(a.lost, fileOf(kept.File))
-		}
-	}
-	a.kept, a.missed = true, a.missed || a.catchingUp == 0
-	g.send(n, f)
-}
-
-func (a *absence) noteLocker(file node.Name, taken mountRead) {
-	if a.lockers == nil {
-		a.lockers = map[node.Name][]mountRead{}
-	}
-	if lastRead(a.lockers[file], taken.Mount) == 0 {
-		a.lockers[file] = append(a.lockers[file], taken)
-	}
-}
-
-// isUnder reports whether a job may have relied on a lock to keep a file as it had read it. One that is open can be read at any time.
-func (read mountRead) isUnder(taken mountRead, isOpen bool) bool {
-	return taken.Mount == read.Mount && (isOpen || read.Date >= taken.Date-usualDelay) // kernels' clocks differ by up to that
-}
-
-func (a *absence) wasUnderLostLock(read mountRead, isOpen bool) bool {
-	covers := func(taken mountRead) bool { return read.isUnder(taken, isOpen) }
-	return slices.ContainsFunc(slices.SortedFunc(maps.Keys(a.lost), compareInodes), func(file node.Name) bool {
-		return slices.ContainsFunc(a.lost[file].lockers, covers)
-	})
-}
-
-// loser is the mount that has lost its lock on a file, or 0.
-func (a *absence) loser(file node.Name) uint32 {
-	if l := a.lost[file]; l != nil {
-		return l.mount
-	}
-	return 0
+// A blame is a Problem that may have to be reported.
+type blame struct {
+	mount   uint32
+	problem string
 }
 
 type mountRead struct {
@@ -134,37 +51,19 @@ type mountRead struct {
 	Date  int64 // by Now
 }
 
-// A readKey is of the reads of a file, or of its opens.
+// A readKey is of the opens of a file.
 type readKey struct {
 	File  node.Name
 	Mount uint32
-	Opens bool
 }
 
-// readLog has the reads that no gateway has been told of, by gateway.
+// readLog has the opens that no gateway has been told of, by gateway.
 type readLog struct{ dates map[node.ID]map[readKey]int64 }
 
 var readLogPart = node.NewPart(func(*node.Node) *readLog { return &readLog{map[node.ID]map[readKey]int64{}} })
 
-// noteRead follows a use of a file's bytes, and noteOpen an open, in any volume.
-func noteRead(n *node.Node, file *Ref) { noteUse(n, file, false) }
-
-func noteOpen(n *node.Node, file *Ref) { noteUse(n, file, true) }
-
-// noteFirstRead follows a read or a mapping. The open itself does not count, since a lock that comes between brings the host's bytes.
-func (f *regular) noteFirstRead(n *node.Node, err error) {
-	if !f.unread || err != nil {
-		return
-	}
-	f.unread = false
-	if v := &f.opened.Volume; f.moved { // this kernel may not be among the folder's users
-		n.Tell(v.Anchor, reads{[]readKey{{f.opened.Inode, v.Mount, false}}, []int64{n.Now()}})
-	} else {
-		noteRead(n, &f.opened.Ref)
-	}
-}
-
-func noteUse(n *node.Node, file *Ref, opens bool) {
+// noteOpen follows an open, in any volume.
+func noteOpen(n *node.Node, file *Ref) {
 	v := &file.Volume
 	if v.Kind != Live {
 		return
@@ -176,14 +75,14 @@ func noteUse(n *node.Node, file *Ref, opens bool) {
 	if log.dates[v.Anchor] == nil {
 		log.dates[v.Anchor] = map[readKey]int64{}
 	}
-	log.dates[v.Anchor][readKey{file.Inode, v.Mount, opens}] = n.Now()
+	log.dates[v.Anchor][readKey{file.Inode, v.Mount}] = n.Now()
 }
 
 func (log *readLog) take(gateway node.ID) (r reads) {
 	dates := log.dates[gateway]
 	delete(log.dates, gateway)
 	compare := func(a, b readKey) int {
-		return cmp.Or(compareInodes(a.File, b.File), cmp.Compare(a.Mount, b.Mount), count(a.Opens)-count(b.Opens))
+		return cmp.Or(compareInodes(a.File, b.File), cmp.Compare(a.Mount, b.Mount))
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(dates), compare) {
 		r.Of, r.Dates = append(r.Of, key), append(r.Dates, dates[key])
@@ -202,12 +101,8 @@ func (r reads) Deliver(n *node.Node, _ node.ID) { r.Install(n) }
 func (r reads) Install(n *node.Node) {
 	g := gatewayPart.Of(n)
 	for i, key := range r.Of {
-		switch file, read := g.files.Get(key.File), (mountRead{key.Mount, r.Dates[i]}); {
-		case file == nil || g.mounts[read.Mount] == nil:
-		case key.Opens:
-			file.opens = g.withRead(file.opens, read)
-		default:
-			file.reads = g.withRead(file.reads, read)
+		if file := g.files.Get(key.File); file != nil && g.mounts[key.Mount] != nil {
+			file.opens = g.withRead(file.opens, mountRead{key.Mount, r.Dates[i]})
 		}
 	}
 }
@@ -238,31 +133,6 @@ func gatherReads(t *node.Task, f *folder, round *node.Round) error {
 	return round.AskAll(t, f.users, takeReads{})
 }
 
-// blameIfUsed is told of each file that the host has changed or replaced.
-func (g *gateway) blameIfUsed(f *folder, name node.Name) {
-	if f.absence.catchingUp == 0 {
-		return
-	}
-	g.blameIfLocked(f, name)
-	for _, read := range g.files.Look(name).reads {
-		if f.absence.loser(name) != read.Mount {
-			problem := fmt.Sprintf(changedMeanwhile+", though the job had read it under a lock", g.describe(f, name))
-			if f.absence.wasUnderLostLock(read, f.held[name] > 0) {
-				g.report(read.Mount, problem, "")
-			}
-			g.blameKinLocks(f, read, f.held[name] > 0, problem)
-		}
-	}
-}
-
-func (g *gateway) blameIfLocked(f *folder, name node.Name) {
-	if mount := f.absence.loser(name); mount != 0 {
-		g.report(mount, fmt.Sprintf(changedMeanwhile+", though the job had a lock on it", g.describe(f, name)), "")
-	}
-}
-
-const changedMeanwhile = "%q was changed on the host while the folder was out of the job's reach"
-
 func (g *gateway) beginCatchingUp(n *node.Node, f *folder) {
 	f.absence.missed = false
 	f.absence.catchingUp++
@@ -270,7 +140,7 @@ func (g *gateway) beginCatchingUp(n *node.Node, f *folder) {
 	n.Spawn(&catchUp{folder: f})
 }
 
-// catchUp has a server that has come take the locks again, and list and watch the directories that jobs have used.
+// catchUp has a server that has come hold the locks as they are by now, and list and watch the directories that jobs have used.
 type catchUp struct {
 	folder *folder
 
@@ -304,14 +174,10 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if f.absence.catchingUp--; f.absence.catchingUp == 0 && f.reachable() {
-		for _, l := range inOrder(f.absence.lost) {
-			l.forGood = true
-			g.reportBlames(l)
-		}
 		for _, b := range slices.Concat(inOrder(f.absence.adrift)...) {
 			g.report(b.mount, b.problem, "")
 		}
-		f.absence.lost, f.absence.kinLocks, f.absence.adrift = nil, nil, nil
+		f.absence.adrift = nil
 		for _, program := range f.busy { // which this server holds by now
 			g.recordWriting(n, f, program, foldermsg.BeginsWriting)
 		}
@@ -324,16 +190,20 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// relock has a new server take the locks on one file.
+// relock tells a server how the locks on one file stand. They may have been given up or weakened while it was out of reach.
 type relock struct {
 	folder *folder
 	file   node.Name
 
 	locking hostLocking
+	stops   node.Round
 }
 
 func (r *relock) Serve(t *node.Task) (any, error) {
 	g, f := gatewayPart.Of(t.Node), r.folder
+	if r.stops.Len() > 0 {
+		return nil, r.stops.Wait()
+	}
 	if err := r.locking.takeTurn(t, r.file); err != nil {
 		return nil, err
 	}
@@ -341,9 +211,8 @@ func (r *relock) Serve(t *node.Task) (any, error) {
 	if err == node.ErrWait {
 		return nil, err
 	}
-	r.locking.end(t, r.file)
-	if err != nil && err != errAbsent && g.files.Look(r.file) != nil {
-		g.report(f.locked[r.file], fmt.Sprintf("the job lost its lock on %q while the folder was out of its reach (%v)", g.describe(f, r.file), err), "")
+	if r.locking.end(t, r.file); err != nil && err != errAbsent {
+		g.stopLockers(t, &r.stops, f, r.file, f.locked[r.file])
 	}
-	return nil, nil
+	return nil, r.stops.Wait()
 }

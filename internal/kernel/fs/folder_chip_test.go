@@ -87,7 +87,9 @@ func (c *liveChip) fromServer(peer machine.Peer, m any) {
 
 func (c *liveChip) attach(s *fakeServer) {
 	c.lastPeer++
-	s.peer, s.told, s.flocks = c.lastPeer, map[*fakeFile]map[string]foldermsg.Stat{}, map[*fakeFile]int16{}
+	if s.peer, s.told = c.lastPeer, (map[*fakeFile]map[string]foldermsg.Stat{}); !s.keepsLocks {
+		s.flocks = map[*fakeFile]int16{}
+	}
 	s.retained = map[foldermsg.Handle]*fakeFile{}
 	c.fromServer(s.peer, foldermsg.Serve{Folder: s.folder, Privileged: true})
 }

@@ -261,9 +261,6 @@ func (r refreshed) Install(n *node.Node) {
 		rewritten = file.content != r.Stat.Content
 	}
 	rewritten = rewritten && file.mode&abi.S_IFMT == abi.S_IFREG
-	if rewritten && was != (foldermsg.Version{}) {
-		g.blameIfUsed(f, r.Inode)
-	}
 	switch dated := was != now && file.directory == nil && !file.renamed; {
 	case rewritten:
 		tellWatchers(n, file.events(r.Inode, file.rewriteMasks(&r.Stat)...))

@@ -73,7 +73,7 @@ func awaitTrust(t *node.Task, v *Volume) error {
 		tr.renew(n, v.folder(), v.Mount)
 	}
 	if t.Interrupted() {
-		if n.Now() >= tr.askedAt+signalDelay {
+		if t.Killed() || n.Now() >= tr.askedAt+signalDelay {
 			return abi.ERESTARTNOINTR
 		}
 		_ = t.WakeAt(tr.askedAt + signalDelay)

@@ -268,7 +268,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		return
 	}
 	j.heard, j.inFlight = result.Number, j.inFlight-c.size()
-	f.absence.noteMade(result)
+	f.noteMade(result)
 	if c.dispensable {
 		*result = foldermsg.Result{Number: result.Number, Term: result.Term, File: result.File, NoRoom: result.NoRoom}
 		if result.File.ID == (foldermsg.FileID{}) {
@@ -385,9 +385,6 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 		}
 		if file.overtaken = file.overtaken && !op.IsOfBytes(); op.IsOfBytes() || unseen {
 			file.content, file.pack = image.Hash{}, foldermsg.Pack{}
-		}
-		if l := f.absence.lost[name]; l != nil && l.term < result.Term && unseen && result.Problem == "" && !file.removed {
-			g.blameIfLocked(f, name)
 		}
 	}
 	g.afterChanges(n, f, name, file)

@@ -29,6 +29,8 @@ type hostLocking struct {
 	line      *coherence.Line // once it has asked for its turn
 	gathering gathering
 	question  *question
+	stuck     bool // as in the Lock
+	noted     bool // its answer is
 	followUp  followUp
 }
 
@@ -57,11 +59,11 @@ func (h *hostLocking) step(t *node.Task, f *folder, file node.Name, locks []lock
 		return err
 	}
 	if h.question == nil {
-		if g.files.Look(file) == nil && f.locked[file] == 0 {
+		if g.files.Look(file) == nil && f.locked[file] == nil {
 			return nil
 		}
 		m := unionOf(locks, f.number)
-		m.File.Handle, m.Test = handleFor(file), test
+		m.File.Handle, m.Test, m.Stuck = handleFor(file), test, h.stuck
 		if g.files.Look(file) != nil {
 			var err error
 			if m.File, err = g.target(f, file); err != nil {
@@ -74,6 +76,11 @@ func (h *hostLocking) step(t *node.Task, f *folder, file node.Name, locks []lock
 		})
 	}
 	err := h.question.wait(t)
+	// It counts as soon as a server has it, since that may be lost before the wait has ended. One that cannot find the file keeps what it had.
+	if !test && !h.noted && (err == nil || err == abi.ESTALE && f.locked[file] != nil) {
+		h.noted = true
+		f.noteLocks(file, locks)
+	}
 	if err == abi.ESTALE {
 		record := g.files.Look(file)
 		if record != nil && len(record.names) > 0 {
@@ -117,13 +124,15 @@ func locksOn(n *node.Node, file node.Name) []lock {
 }
 
 // noteLocks follows a change of the locks that the server holds.
-func (f *folder) noteLocks(file node.Name, locks []lock, mount uint32, date int64) {
-	if !slices.ContainsFunc(locks, func(l lock) bool { return l.Folder == f.number }) {
+func (f *folder) noteLocks(file node.Name, locks []lock) {
+	lockers, doubt := f.lockersOf(locks), f.absence.doubted[file]
+	if lockers == nil {
 		delete(f.locked, file)
-		delete(f.absence.lockers, file)
-	} else if mount != 0 {
-		f.locked[file] = mount
-		f.absence.noteLocker(file, mountRead{mount, date})
+		delete(f.absence.doubted, file)
+	} else if f.locked[file] = lockers; doubt != nil {
+		doubt.lockers = lockers
+	} else if f.absence.inquest != nil { // the question was under way as that began
+		f.absence.doubted[file] = &doubtedLock{lockers: lockers, term: f.journal.term}
 	}
 }
 
@@ -137,10 +146,13 @@ func (q *question) endsLocks() bool {
 type hostLockWait struct {
 	folder       *folder
 	output       outputWait
+	kin          kinWait
 	locking      hostLocking
 	pause, until int64
-	// granted is set if the lock was given while a new server was catching up. The call returns once that has.
+	circle       hostCircle
+	// granted is set if the call, which has its lock, has yet to wait for a new server to catch up, or for the job's other folders.
 	granted *followUp
+	checks  node.Round
 }
 
 // stepLive is step for a file of a live folder.
@@ -150,14 +162,22 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 		return r.step(t)
 	}
 	if w.granted != nil {
-		return nil, w.granted.step(t, w.folder)
+		if err := w.granted.step(t, w.folder); err != nil || r.Lock.Type == abi.F_UNLCK {
+			return nil, err
+		}
+		return nil, w.folder.checkKin(t, &w.checks, r.Lock.Mount)
 	}
 	if !r.Test {
 		if err := w.output.step(t, r.File.Inode, r.Lock.replaces); err != nil {
 			return nil, err
+		} else if err := w.kin.step(t, r.File.Inode, r.Lock.replaces); err != nil {
+			return nil, err
 		}
 	}
-	r.Lock.Folder = w.folder.number
+	r.Lock.Folder, r.Lock.Mount = w.folder.number, r.File.Volume.Mount
+	if err := w.circle.step(t, r); err != nil {
+		return nil, err
+	}
 	if w.locking.line == nil && t.Node.Now() < w.until {
 		if t.Interrupted() {
 			return nil, abi.ERESTARTSYS
@@ -172,7 +192,7 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 	question := w.locking.question
 	w.locking.end(t, r.File.Inode)
 	switch {
-	case err == nil && !r.Test && w.folder.absence.catchingUp > 0:
+	case err == nil && !r.Test && (w.folder.absence.catchingUp > 0 || r.Lock.Type != abi.F_UNLCK && len(w.folder.absence.kin[r.Lock.Mount]) > 0):
 		if _, err := r.step(t); err != nil {
 			return nil, err
 		}
@@ -190,6 +210,7 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 	case err == abi.EAGAIN && r.Wait:
 		w.pause = min(max(2*w.pause, leastLockPause), mostLockPause)
 		w.until = t.Node.Now() + w.pause
+		w.locking.stuck = w.circle.follow(t.Node, r.Lock, question.answer.(foldermsg.Locked).Awaited)
 		return r.stepLive(t)
 	}
 	return nil, err
@@ -216,10 +237,6 @@ func (r *setLock) lockOnHost(t *node.Task, w *hostLockWait) error {
 	if err != nil && err != node.ErrWait && r.Lock.Type == abi.F_UNLCK {
 		err = nil
 	}
-	// It counts as soon as a server has it, since the next one may come before the wait has ended, and must take it again.
-	if q := w.locking.question; err == nil || q != nil && q.done && q.err == nil {
-		w.folder.noteLocks(file, after.locks, r.File.Volume.Mount, t.Node.Now())
-	}
 	return err
 }
 
@@ -230,6 +247,7 @@ type unlockLive struct {
 	folders []*folder // that are left to tell
 	begun   bool
 	output  outputWait
+	kin     kinWait
 	turn    hostLocking
 	locking hostLocking
 }
@@ -240,20 +258,21 @@ func (r *unlockLive) Serve(t *node.Task) (any, error) {
 	file := r.File.Inode
 	if err := r.output.step(t, file, r.ends); err != nil {
 		return nil, err
+	} else if err := r.kin.step(t, file, r.ends); err != nil {
+		return nil, err
 	}
 	if err := r.turn.takeTurn(t, file); err != nil {
 		return nil, err
 	}
 	if !r.begun {
 		r.begun = true
-		r.folders = slices.DeleteFunc(slices.Clone(gatewayPart.Of(t.Node).folders), func(f *folder) bool { return f.locked[file] == 0 })
+		r.folders = slices.DeleteFunc(slices.Clone(gatewayPart.Of(t.Node).folders), func(f *folder) bool { return f.locked[file] == nil })
 	}
 	left := slices.DeleteFunc(locksOn(t.Node, file), r.ends)
 	for ; len(r.folders) > 0; r.folders, r.locking = r.folders[1:], (hostLocking{}) {
 		if err := r.locking.step(t, r.folders[0], file, left, false); err == node.ErrWait {
 			return nil, err
 		}
-		r.folders[0].noteLocks(file, left, 0, 0)
 	}
 	r.turn.end(t, file)
 	return r.unlockAll.Serve(t)

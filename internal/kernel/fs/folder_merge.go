@@ -319,9 +319,6 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 		now = g.files.Look(name).entry(name)
 	}
 	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
-	if old.exists() {
-		g.blameIfUsed(f, old.Inode)
-	}
 	story := m.listing.Stories[at.Name]
 	m.noteTransition(n, g, at, old, now, story)
 	if g.putName(n, at, now) {

@@ -68,9 +68,9 @@ type hostFile struct {
 	// moving counts the changes of its names that are on their way to the host, and have yet to happen on the chip. Meanwhile it has no path.
 	moving int32
 	news   newsOrder
-	// reads and opens have the last of each mount.
-	reads, opens []mountRead
-	sharing      sharing
+	// opens has the last of each mount.
+	opens   []mountRead
+	sharing sharing
 	// reopens counts its opens for writing, up to leastReopens.
 	reopens uint8
 	// offerAfter is when a server may next be asked to retain it.

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"rookery/internal/abi"
@@ -8,31 +9,28 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-func TestWhatWasReadUnderALostLockAndHasChangedIsAProblem(t *testing.T) {
+const lostItsLock = "lost its lock"
+
+// Nothing is guessed of what the lock guarded, so it does not matter what the job has read, or the host has changed.
+func TestALostLockIsAProblem(t *testing.T) {
 	for name, story := range map[string]struct {
-		readsUnderLock, unlocks bool
-		problem                 string
+		kept, unlocks bool
+		problem       string
 	}{
-		"read under it":    {true, false, "had read it under a lock"},
-		"read long before": {false, false, ""},
-		"given up by then": {true, true, ""},
+		"lost":             {false, false, lostItsLock},
+		"kept":             {true, false, ""},
+		"given up by then": {false, true, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
 				lock := c.must(2, c.path("/a/lock").opening(abi.O_CREAT|abi.O_RDONLY)).(caps.Ticket)
-				c.wantText(2, "/a/f", "old")
-				c.rest()
 				c.must(2, using(lock, &Flock{Type: abi.F_WRLCK}))
-				if story.readsUnderLock {
-					c.wantText(2, "/a/f", "old")
-				}
-				if story.unlocks {
+				if s.keepsLocks = story.kept; story.unlocks {
 					c.must(2, using(lock, &Flock{Type: abi.F_UNLCK}))
 				}
 				c.rest()
 				c.kill(s)
 				c.rest()
-				c.host.write("f", "host")
 				c.attach(s)
 				c.rest()
 				c.wantProblem(story.problem)
@@ -40,6 +38,79 @@ func TestWhatWasReadUnderALostLockAndHasChangedIsAProblem(t *testing.T) {
 			})
 		})
 	}
+}
+
+// twoFolders gives a job a lock in one folder, and a file "f" in another.
+func twoFolders(t *testing.T, test func(t *testing.T, c *liveChip, locks, data *fakeServer, lock caps.Ticket)) {
+	eachSeed(t, 10, func(t *testing.T, random *rand.Rand) {
+		c := newLiveChip(t, random, "locks", "data")
+		c.host.write("data/f", "old")
+		locks, data := c.serve("locks"), c.serve("data")
+		JoinFolders(c.Nodes[0], []Volume{c.mount(locks, "/a", false), c.mount(data, "/b", false)})
+		c.Nodes[0].Drain()
+		c.rest()
+		lock := c.must(2, c.path("/a/lock").opening(abi.O_CREAT|abi.O_RDWR)).(caps.Ticket)
+		c.wantText(2, "/b/f", "old")
+		c.host.write("data/f", "host")
+		c.must(2, using(lock, &Flock{Type: abi.F_WRLCK}))
+		test(t, c, locks, data, lock)
+		lock.Drop(c.Nodes[2])
+		c.end()
+	})
+}
+
+func TestALockAndAnFsyncOrderTheJobsOtherFolder(t *testing.T) {
+	for _, barrier := range []func() caps.Operation{func() caps.Operation { return &Flock{Type: abi.F_UNLCK} }, func() caps.Operation { return new(SyncFile) }} {
+		twoFolders(t, func(t *testing.T, c *liveChip, _, _ *fakeServer, lock caps.Ticket) {
+			c.wantText(2, "/b/f", "host")
+			file := c.must(2, c.path("/b/f").opening(abi.O_WRONLY)).(caps.Ticket)
+			c.must(2, using(file, &caps.Write{Bytes: []byte("job!")}))
+			c.must(2, using(lock, barrier()))
+			c.wantOnHost("data/f", "job!")
+			file.Drop(c.Nodes[2])
+		})
+	}
+}
+
+// The unlock does not wait for the missing server, but the host does.
+func TestALockStaysUntilTheJobsOtherFolderIsBack(t *testing.T) {
+	twoFolders(t, func(t *testing.T, c *liveChip, locks, data *fakeServer, lock caps.Ticket) {
+		file := c.must(2, c.path("/b/f").opening(abi.O_WRONLY)).(caps.Ticket)
+		c.must(2, using(file, &caps.Write{Bytes: []byte("job!")}))
+		c.kill(data)
+		c.must(2, using(lock, &Flock{Type: abi.F_UNLCK}))
+		if c.rest(); locks.flocks[c.host.find("locks/lock")] != abi.F_WRLCK {
+			t.Error("the host has the lock, and not what was written under it")
+		}
+		c.attach(data)
+		if c.rest(); locks.flocks[c.host.find("locks/lock")] != abi.F_UNLCK {
+			t.Error("the server still has the lock")
+		}
+		c.wantOnHost("data/f", "job!")
+		c.wantProblem("")
+		file.Drop(c.Nodes[2])
+	})
+}
+
+// Their machine has rebooted. The folder of the data has a new server before that of the lock is missed.
+func TestALockInDoubtBarsTheJobsOtherFolder(t *testing.T) {
+	twoFolders(t, func(t *testing.T, c *liveChip, locks, data *fakeServer, _ caps.Ticket) {
+		c.rest()
+		silent := locks.peer
+		locks.peer = 0
+		c.kill(data)
+		c.attach(data)
+		c.rest()
+		reading := c.Start(2, c.path("/b/f").reading())
+		if c.rest(); reading.Done {
+			t.Error("the job goes on")
+		}
+		c.fromServer(silent, nil)
+		if c.attach(locks); !c.finishes(reading) {
+			t.Error("the folder stays out of reach")
+		}
+		c.wantProblem(lostItsLock)
+	})
 }
 
 // One that stands by replaces the server at each point of the call in turn. The host has moved an open directory, so the call waits for a tracer.
@@ -53,6 +124,7 @@ func TestALockIsOnTheHostWheneverItsServerWasReplaced(t *testing.T) {
 			c.host.put("far/sub", c.host.find("sub"))
 			c.host.put("sub", nil)
 			steps := 0
+			s.keepsLocks = true
 			c.fault = func() {
 				if steps++; steps == at+1 {
 					old := s.peer
@@ -127,7 +199,7 @@ func TestALockIsLostOnlyIfTheHostLacksWhatWasWrittenUnderIt(t *testing.T) {
 				if givenUp {
 					c.wantProblem("")
 				} else if !written {
-					c.wantProblem("conflict")
+					c.wantProblem(lostItsLock)
 				}
 			})
 		}
@@ -150,14 +222,14 @@ func TestALockIsLostIfALaterServerMakesItsChanges(t *testing.T) {
 		c.host.write("f", "host")
 		c.attach(s)
 		c.rest()
-		c.wantProblem("had read it under a lock")
+		c.wantProblem(lostItsLock)
 		lock.Drop(c.Nodes[2])
 	})
 }
 
 // The second server dies before the chip has heard from it. The third has the lock from the first, or only from the second.
 func TestALockIsKeptOnlyIfItHasHadNoBreak(t *testing.T) {
-	for since, problem := range map[uint64]string{1: "", 2: "had a lock on it"} {
+	for since, problem := range map[uint64]string{1: "", 2: lostItsLock} {
 		oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
 			file := c.must(2, c.path("/a/f").opening(abi.O_RDONLY)).(caps.Ticket)
 			c.must(2, using(file, &Flock{Type: abi.F_WRLCK}))

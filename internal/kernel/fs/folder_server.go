@@ -22,7 +22,7 @@ func init() { codec.Register(readInbox{}, (*fromServer)(nil)) }
 // IsFolderServer reports whether an attachment is that of a folder's server, given what it has just sent, if anything.
 func IsFolderServer(n *node.Node, peer machine.Peer, m any) bool {
 	switch m.(type) {
-	case foldermsg.Serve, foldermsg.ChooseAccount, foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart:
+	case foldermsg.Serve, foldermsg.ChooseAccount, foldermsg.AskIfKept, foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart:
 		return true
 	}
 	_, is := serversPart.Of(n).folders[peer]
@@ -72,6 +72,9 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 		return
 	case foldermsg.AskIfWanted:
 		n.Spawn(&tellIfWanted{peer: peer})
+		return
+	case foldermsg.AskIfKept:
+		n.TellClient(peer, g.wantsKept(m))
 		return
 	case foldermsg.GetBacklog:
 		g.tellBacklog(n, peer, m.Folder)
@@ -250,7 +253,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Locked:
 		if q := f.question(m.Question); q != nil && q.endsLocks() { // the server may be lost before the call has ended
-			f.noteLocks(q.subject, nil, 0, 0)
+			f.noteLocks(q.subject, nil)
 		}
 		f.answer(m.Question, m.Errno, m)
 	}
@@ -296,7 +299,7 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 	delete(f.offers, peer)
 	f.servers = slices.DeleteFunc(f.servers, func(other machine.Peer) bool { return other == peer })
 	if served {
-		g.loseLocks(f)
+		g.loseLocks(n, f)
 		j := &f.journal
 		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
 		f.batch, f.restless = nil, nil
@@ -323,13 +326,17 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 		Date: n.Date(), Times: f.absence.times, Latest: g.timelinesOf(f.name.Account), KeepShift: same > 0 && f.keepsShift(),
 	})
 	f.tellLimits(n, nil)
+	g.doubtKinsLocks(n, f)
 	f.followAgain(n)
 	g.checkViews(f)
 	g.pump(n)
 }
 
-// reachable reports whether what is sent to the folder's server now can expect an answer.
-func (f *folder) reachable() bool { return len(f.servers) > 0 && !f.journal.stalled }
+// isServed reports whether what is sent to the folder's server now can expect an answer.
+func (f *folder) isServed() bool { return len(f.servers) > 0 && !f.journal.stalled }
+
+// reachable reports whether jobs may ask it.
+func (f *folder) reachable() bool { return f.isServed() && !f.absence.barred }
 
 // loseReach ends the trust in a folder, and the questions that have not been sent, since they will not be for now.
 func (g *gateway) loseReach(n *node.Node, f *folder) {
@@ -368,6 +375,11 @@ func (g *gateway) ask(n *node.Node, f *folder, subject node.Name, build func(num
 	if !f.reachable() {
 		return &question{done: true, err: errAbsent}
 	}
+	return g.put(n, f, subject, build)
+}
+
+// put is ask for a folder that need only be served.
+func (g *gateway) put(n *node.Node, f *folder, subject node.Name, build func(number uint64) any) *question {
 	g.clock++
 	q := &question{number: g.clock, message: build(g.clock), subject: subject, after: f.journal.last, lastMount: g.lastNumber, askedAt: n.Now()}
 	f.questions = append(f.questions, q)
@@ -448,7 +460,7 @@ func (g *gateway) send(n *node.Node, f *folder) {
 		if !wasStalled {
 			g.loseReach(n, f)
 		}
-	} else if f.absence.missed {
+	} else if f.absence.missed && !f.absence.barred {
 		g.beginCatchingUp(n, f)
 	}
 }

@@ -42,7 +42,9 @@ func (k keepMount) Deliver(n *node.Node, from node.ID) {
 	} else {
 		delete(f.stragglers, mount)
 	}
-	tell.Deliver(n, from)
+	if tell.Deliver(n, from); !k.Keep {
+		gatewayPart.Of(n).reviewBars(n)
+	}
 }
 
 // hasStragglers reports whether some job has left processes that may use the folder.

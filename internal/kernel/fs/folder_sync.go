@@ -116,13 +116,16 @@ func (a *gathering) step(t *node.Task, f *folder) error {
 type syncFolder struct {
 	Volume Volume
 	Depth  Depth
-	// File, if it is set, makes it fail if the host has refused bytes that the volume's job wrote there.
+	// File, if it is set, makes it fail if the host has refused bytes that the volume's job wrote there. The job's other folders then go first.
 	File node.Name
 	// Visiting is as in SyncVisited. ForGuest makes Durable wait for a server, and fail if the host's disk has.
 	// Written says that the call cannot start again, so that only a fatal signal ends the wait.
 	Visiting, ForGuest, Written bool
+	// ForStragglers makes Visible go on waiting while the mount has only those.
+	ForStragglers bool
 
 	folder    *folder
+	kin       *kinSync
 	gathering gathering
 	kept      node.Round
 	left      node.Round
@@ -145,6 +148,11 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 		return nil, nil
 	}
 	f, j := r.folder, &r.folder.journal
+	if r.File != (node.Name{}) {
+		if err := r.awaitKin(t, g); err != nil {
+			return nil, err
+		}
+	}
 	if !r.gathered && r.Depth == Final && g.syncStragglers(t, f, &r.left) != nil {
 		return nil, node.ErrWait
 	}
@@ -194,7 +202,7 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 		return nil, g.awaitServer(t, f, &r.Volume)
 	case r.Depth == Durable && report != nil && (done || !f.reachable()):
 		return FolderReport{Problems: slices.Clone(report.Problems)}, nil
-	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && done:
+	case r.Depth != Durable && report == nil && !(r.ForStragglers && g.isUsed(f, r.Volume.Mount)), r.Depth == Durable && !f.reachable(), r.Depth < Final && done:
 		return nil, nil
 	case !done || !f.reachable() || f.absence.catchingUp > 0:
 		return nil, g.changed.Wait(t)

@@ -38,8 +38,8 @@ type lock struct {
 	Whole       bool  // it is flock's, and has nothing to do with record locks
 	First, Last int64
 	Taker       int32 // the process that called flock
-	// Folder is the number of the live folder through which it was set, if any.
-	Folder uint32
+	// Folder is the number of the live folder through which it was set, if any, and Mount that of its volume.
+	Folder, Mount uint32
 	// Job is that of the process which set it: see lock_output.go.
 	Job node.Name
 }
@@ -240,12 +240,16 @@ type unlockAll struct {
 func (r unlockAll) ends(l lock) bool { return l.Owner == r.Owner || l.Via == r.Owner.File }
 
 func (r unlockAll) Serve(t *node.Task) (any, error) {
-	s := part.Of(t.Node)
-	if lt := s.locks[r.File.key()]; lt != nil {
-		lt.locks = slices.DeleteFunc(lt.locks, r.ends)
-		s.locksChanged(t.Node, r.File.key(), lt)
-	}
+	dropLocks(t.Node, r.File.key(), r.ends)
 	return nil, nil
+}
+
+func dropLocks(n *node.Node, key Ref, ends func(lock) bool) {
+	s := part.Of(n)
+	if lt := s.locks[key]; lt != nil {
+		lt.locks = slices.DeleteFunc(lt.locks, ends)
+		s.locksChanged(n, key, lt)
+	}
 }
 
 // Unlock implements caps.Locker.

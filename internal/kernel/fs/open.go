@@ -299,9 +299,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 		}
 	}
 	file := p.newRegular()
-	if noteOpen(n, &p.found.Ref); p.found.Volume.Kind == Live && wanted(flags).needsBytes() {
-		file.unread = true
-	}
+	noteOpen(n, &p.found.Ref)
 	return p.ticket(n, file.begin(n, kind), flags), nil
 }
 

@@ -132,7 +132,6 @@ func (o *OpenProgram) open(t *node.Task) error {
 		o.watched.report.Used(p.Subject(), abi.IN_OPEN)
 		o.watched.report.Used(p.Subject(), abi.IN_ACCESS)
 	}
-	noteRead(t.Node, &p.found.Ref)
 	counted := a.hasObject() || p.found.Volume.Kind == Live
 	if counted || o.watched != nil { // immutable content is kept open only so that its close is told
 		s.hold(t.Node, p.found.Ref)

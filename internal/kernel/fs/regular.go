@@ -24,7 +24,6 @@ type regular struct {
 	moved   bool
 	holder  node.ID
 	created bool         // by the open
-	unread  bool         // see noteFirstRead
 	noExec  bool         // its mount was so when it was last mapped
 	access  access       // which is counted where the hold is
 	name    *node.Name   // nil until it is mapped or leased (readers.go)
@@ -52,14 +51,12 @@ func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	} else if v := &f.opened.Volume; v.readsAppends(c.Flags) {
 		return node.Do[[]byte](t, &c.Ask, v.Anchor, &readAppended{f.opened.Inode, c.Offset, size})
 	}
-	data, err := part.Of(t.Node).read(t, c, f.opened.Node, size)
-	f.noteFirstRead(t.Node, err)
-	return data, err
+	return part.Of(t.Node).read(t, c, f.opened.Node, size)
 }
 
 // Peek implements caps.Peeker, for a few bytes of a file that is homed here.
 func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
-	if f.opened.Inode.Home != n.ID || !f.opened.Volume.writable() || f.unread || f.opened.Volume.Offline || !isTrusted(n, &f.opened.Volume) {
+	if f.opened.Inode.Home != n.ID || !f.opened.Volume.writable() || f.opened.Volume.Offline || !isTrusted(n, &f.opened.Volume) {
 		return nil, false
 	}
 	in := part.Of(n).inodes.Look(f.opened.Inode)
@@ -207,7 +204,6 @@ func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
 // Map shows immutable content if the file cannot change, or is a library: that needs no grants, and its code is translated
 // once for all kernels. Any other mapping must follow later writes and truncates.
 func (f *regular) Map(t *node.Task, c *caps.Call) (_ vm.Source, err error) {
-	defer func() { f.noteFirstRead(t.Node, err) }()
 	if err := f.awaitTrust(t, c); err != nil {
 		return vm.Source{}, err
 	}

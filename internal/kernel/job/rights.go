@@ -71,7 +71,7 @@ func (s *state) permit(n *node.Node, from machine.Peer, user string, m any) (any
 		return m, s.checkOwner(n, user, m.Job)
 	case message.GetProgress:
 		return m, s.checkOwner(n, user, m.Key.Job)
-	case message.Progress, netmsg.Probe, netmsg.CutShort:
+	case message.Progress, netmsg.Probe, netmsg.CutShort, foldermsg.AskIfKept:
 		return m, nil
 	case netmsg.Offer:
 		return m, s.checkOwner(n, user, message.JobID(m.Job))

@@ -43,9 +43,9 @@ func (u use) forJobs(have int) use {
 
 // What each thing takes at most.
 const (
-	// serverCost has its top, mounts, link, ledger, banner and watcher, and those with which it works on one file.
+	// serverCost has its top, mounts, link, ledger, locker and watcher, and those with which it works on one file.
 	serverCost = 16
-	// lockCost has the open file of one kind of lock, and its copy in the Locker.
+	// lockCost has the open file of one kind of lock, and its copy in the locker.
 	lockCost = 2
 	// readingCost has a file, that file open for reading, and its copy in the store.
 	readingCost = 3

@@ -20,7 +20,8 @@ func TestADeputyOutlivesItsServersProcessGroup(t *testing.T) {
 		return
 	}
 	g := newGateway(t, ":")
-	ends, err := LockerSockets()
+	ours, theirs, err := socketPair()
+	ends := []*os.File{ours, theirs}
 	g.check(err)
 	defer ends[0].Close()
 	server := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")

@@ -95,8 +95,9 @@ type gateway struct {
 	known        foldermsg.Folder // as the chip knows it already, or zero
 	// skew is that of the chip's clock, and ownSkew that of the server's.
 	skew, ownSkew time.Duration
-	dateDelay     time.Duration           // for which a reading of the chip's clock is on its way
-	wrap          func(Contents) Contents // or nil
+	dateDelay     time.Duration                 // for which a reading of the chip's clock is on its way
+	wrap          func(Contents) Contents       // or nil
+	startKeeper   func(Keeping, *os.File) error // or nil
 
 	pipe
 	share        *Share
@@ -131,7 +132,7 @@ func (g *gateway) serve() *gateway {
 		contents = g.wrap(contents)
 	}
 	pool := NewPool(Config{
-		Contents: contents, Own: markedFolders{},
+		Contents: contents, Own: markedFolders{}, StartKeeper: g.startKeeper,
 		Now:     func() time.Time { return time.Now().Add(g.ownSkew) },
 		Ledgers: func() (string, error) { return g.ledgers, nil },
 		Dial: func(context.Context, foldermsg.Account) (Link, error) {

@@ -18,7 +18,9 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		return err
 	}
 	if m.Relocked {
-		s.dropLocks(isInherited)
+		if err := s.endInherited(ctx); err != nil {
+			return err
+		}
 	}
 	for _, handle := range m.Closed {
 		if held := s.handles.open[handle]; held != nil && !held.regular {

@@ -7,35 +7,32 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// A Locker keeps the locks of a process's servers when that dies, for the next. A lock belongs to an open file, and one that is on
-// its way through a socket stays open. So it is a pair of sockets that another process holds, and that nobody reads.
+// A locker keeps a server's locks when that dies, for the next. A lock belongs to an open file, and one that is on its way through
+// a socket stays open. So it is a pair of sockets that nobody reads, of which a keeper (keeper.go) holds the end that has the messages.
 //
 // Invariant: each file that has a lock is in some message there. Each lock belongs to one of a few groups, and a group's new
 // messages are sent just before its old ones are taken out. So the sockets need room for only one group twice.
-// If a message cannot be sent, its locks only end with this process, which the chip then reports.
-type Locker struct {
-	in, out int
-
-	mu sync.Mutex
+// If a message cannot be sent, its locks end with this process, and the chip then stops their jobs.
+type locker struct {
+	in, shelf *os.File
 	// queued has the group of each message, in their order.
 	queued []int
-	locks  map[foldermsg.Folder][]keptLock
-	// unclaimed has the folders whose locks are an earlier process's, and that no server has had since.
-	unclaimed map[foldermsg.Folder]bool
+	// keeper is the link to that, or nil. startedAt is when the last was started.
+	keeper    *os.File
+	startedAt time.Time
 }
 
-// A keptLock is a lockedFile in a Locker. Its descriptors are its own, and follow in the order of the fields.
+// A keptLock is a lockedFile in a locker. Its descriptors follow in the order of the fields.
 type keptLock struct {
-	Folder                    foldermsg.Folder
-	Journal, Since            uint64
+	Since                     uint64
 	Handle                    foldermsg.Handle
 	Flocked, Ranged, Writable bool
 	Flock                     int16
@@ -50,65 +47,65 @@ const (
 	// locksInMessage is within Linux's bound of 253 descriptors.
 	locksInMessage = 100
 	lockGroups     = 16
-	// claimWithin is how long an earlier process's locks wait for a server of their folder, and then for its term.
-	claimWithin = 30 * time.Second
+	// standbyKeeps is for how long a server that stands by has its own descriptors of the locks. The one before it may only be its dead forerunner.
+	standbyKeeps = 30 * time.Second
 )
 
-// LockerSockets makes the pair of a Locker, for the process that outlives the servers.
-func LockerSockets() ([]*os.File, error) {
+func socketPair() (a, b *os.File, _ error) {
 	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return []*os.File{os.NewFile(uintptr(fds[0]), "locker"), os.NewFile(uintptr(fds[1]), "locker")}, nil
+	return os.NewFile(uintptr(fds[0]), "locker"), os.NewFile(uintptr(fds[1]), "locker"), nil
 }
 
-// OpenLocker takes over those sockets, and what is in them.
-func OpenLocker(in, out int) *Locker {
-	k := &Locker{in: in, out: out, locks: map[foldermsg.Folder][]keptLock{}, unclaimed: map[foldermsg.Folder]bool{}}
-	if unix.SetsockoptInt(out, unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0) != nil {
+// newLocker returns nil if it fails.
+func newLocker() *locker {
+	in, shelf, err := socketPair()
+	if err != nil {
 		return nil
 	}
-	text, control := make([]byte, 1<<20), make([]byte, unix.CmsgSpace(2*4*locksInMessage))
-	_ = unix.SetsockoptInt(in, unix.SOL_SOCKET, unix.SO_SNDBUF, 8<<20) // Linux gives as much of that as it may
-	for {
-		size, controlSize, _, _, err := unix.Recvmsg(out, text, control, unix.MSG_PEEK|unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC)
-		if err != nil {
-			break
-		}
-		k.queued = append(k.queued, k.takeIn(text[:size], control[:controlSize]))
-	}
-	k.publish()
-	time.AfterFunc(claimWithin, k.dropUnclaimed)
-	return k
+	_ = unix.SetsockoptInt(int(in.Fd()), unix.SOL_SOCKET, unix.SO_SNDBUF, 8<<20) // Linux gives as much of that as it may
+	return &locker{in: in, shelf: shelf}
 }
 
-// takeIn lets a later message's lock replace an earlier one's. It returns the message's group.
-func (k *Locker) takeIn(text, control []byte) (group int) {
-	var fds []int
-	if messages, _ := unix.ParseSocketControlMessage(control); len(messages) == 1 {
-		fds, _ = unix.ParseUnixRights(&messages[0])
+// close leaves all that it has to its keeper.
+func (k *locker) close() {
+	if k != nil {
+		k.in.Close()
+		k.shelf.Close()
+		k.keeper.Close()
 	}
-	var locks []keptLock
-	_ = gob.NewDecoder(bytes.NewReader(text)).Decode(&locks) // or else there are none
-	for _, l := range locks {
-		group = l.group()
-		count := countOf(l.Flocked, l.Ranged, l.Removed)
-		if count > len(fds) {
+}
+
+// readShelf returns new descriptors of what another server has left in its locker. A later message's lock replaces an earlier one's.
+func readShelf(shelf *os.File) []keptLock {
+	type key struct {
+		handle  foldermsg.Handle
+		removed bool
+	}
+	latest := map[key]keptLock{}
+	text, control := make([]byte, 1<<20), make([]byte, unix.CmsgSpace(2*4*locksInMessage))
+	for err := unix.SetsockoptInt(int(shelf.Fd()), unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0); err == nil; {
+		size, controlSize, _, _, err := unix.Recvmsg(int(shelf.Fd()), text, control, unix.MSG_PEEK|unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC)
+		if err != nil || size == 0 {
 			break
 		}
-		l.fds, fds = fds[:count], fds[count:]
-		k.locks[l.Folder] = append(slices.DeleteFunc(k.locks[l.Folder], func(old keptLock) bool {
-			same := old.Handle == l.Handle && old.Removed == l.Removed
-			if same {
-				closeAll(old.fds)
+		fds := descriptorsOf(control[:controlSize])
+		var locks []keptLock
+		_ = gob.NewDecoder(bytes.NewReader(text[:size])).Decode(&locks) // or else there are none
+		for _, l := range locks {
+			count := countOf(l.Flocked, l.Ranged, l.Removed)
+			if count > len(fds) {
+				break
 			}
-			return same
-		}), l)
-		k.unclaimed[l.Folder] = true
+			l.fds, fds = fds[:count], fds[count:]
+			closeAll(latest[key{l.Handle, l.Removed}].fds)
+			latest[key{l.Handle, l.Removed}] = l
+		}
+		closeAll(fds)
 	}
-	closeAll(fds)
-	return group
+	return slices.Collect(maps.Values(latest))
 }
 
 func (l keptLock) group() int { return int(uint64(l.Handle) * 0x9e3779b97f4a7c15 >> 32 % lockGroups) }
@@ -119,42 +116,18 @@ func closeAll(fds []int) {
 	}
 }
 
-func (k *Locker) dropUnclaimed() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for folder := range k.unclaimed {
-		k.replace(folder, func() []keptLock { return nil })
-	}
-}
-
-// replace takes over the descriptors that the function returns. It closes the old ones first, whose files stay open in their messages.
-func (k *Locker) replace(folder foldermsg.Folder, locks func() []keptLock) {
-	old := k.locks[folder]
-	for _, l := range old {
-		closeAll(l.fds)
-	}
-	now := locks()
-	if k.locks[folder] = now; len(now) == 0 {
-		delete(k.locks, folder)
-	}
-	if len(old)+len(now) > 0 {
-		k.publish()
-	}
-}
-
-func (k *Locker) publish() {
+// publish puts some locks in the place of all that it has.
+func (k *locker) publish(locks []keptLock) {
 	var due [lockGroups][]keptLock
-	for _, locks := range k.locks {
-		for _, l := range locks {
-			due[l.group()] = append(due[l.group()], l)
-		}
+	for _, l := range locks {
+		due[l.group()] = append(due[l.group()], l)
 	}
 	old := k.queued
 	k.queued = nil
 	for _, group := range old {
 		k.send(due[group])
 		due[group] = nil
-		_, _, _ = unix.Recvfrom(k.out, make([]byte, 1), unix.MSG_DONTWAIT) // Linux closes its descriptors
+		_, _, _ = unix.Recvfrom(int(k.shelf.Fd()), make([]byte, 1), unix.MSG_DONTWAIT) // Linux closes its descriptors
 	}
 	for _, locks := range due {
 		k.send(locks)
@@ -162,105 +135,136 @@ func (k *Locker) publish() {
 }
 
 // send is for the locks of one group.
-func (k *Locker) send(locks []keptLock) {
+func (k *locker) send(locks []keptLock) {
 	for some := range slices.Chunk(locks, locksInMessage) {
 		var text bytes.Buffer
 		var fds []int
 		for _, l := range some {
 			fds = append(fds, l.fds...)
 		}
-		if gob.NewEncoder(&text).Encode(some) == nil && unix.Sendmsg(k.in, text.Bytes(), unix.UnixRights(fds...), nil, unix.MSG_DONTWAIT) == nil {
+		if gob.NewEncoder(&text).Encode(some) == nil && unix.Sendmsg(int(k.in.Fd()), text.Bytes(), unix.UnixRights(fds...), nil, unix.MSG_DONTWAIT) == nil {
 			k.queued = append(k.queued, some[0].group())
 		}
 	}
 }
 
-// saveLocks gives the Locker, if there is one, the locks as they are now.
+// saveLocks gives the locker, if there is one, the locks as they are now.
 func (s *server) saveLocks() {
-	defer s.showBanner()
-	if k := s.config.Locker; k != nil {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.replace(s.folder, s.locksToKeep)
-	}
-}
-
-// locksToKeep makes new descriptors.
-func (s *server) locksToKeep() (locks []keptLock) {
-	for handle, l := range s.locks {
-		kept := keptLock{Folder: s.folder, Journal: s.locksJournal, Since: l.since, Handle: handle, Writable: l.writable, Flock: l.flock, Ranges: l.ranges}
-		keep := func(f *os.File) bool {
-			fd, err := duplicate(int(f.Fd())) // it fails for nil
-			if err == nil {
-				kept.fds = append(kept.fds, fd)
-			}
-			return err == nil
-		}
-		kept.Flocked = keep(l.flocked)
-		kept.Ranged = keep(l.ranged)
-		if kept.Flocked == (l.flocked != nil) && kept.Ranged == (l.ranged != nil) {
-			locks = append(locks, kept)
-		} else {
-			closeAll(kept.fds)
-		}
-	}
-	for handle, fd := range s.removed {
-		if fd, err := duplicate(fd); err == nil {
-			locks = append(locks, keptLock{Folder: s.folder, Journal: s.locksJournal, Handle: handle, Removed: true, fds: []int{fd}})
-		}
-	}
-	return locks
-}
-
-// claimLocks gives a new server those that the Locker has for its folder.
-func (s *server) claimLocks() {
-	k := s.config.Locker
-	if k == nil {
+	if s.locker == nil {
 		return
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	delete(k.unclaimed, s.folder)
-	for _, kept := range k.locks[s.folder] {
-		if s.locksJournal = kept.Journal; kept.Removed {
-			s.keepRemoved(kept.Handle, kept.fds[0])
-			continue
+	var locks []keptLock
+	for handle, l := range s.locks {
+		kept := keptLock{Since: l.since, Handle: handle, Flocked: l.flocked != nil, Ranged: l.ranged != nil, Writable: l.writable, Flock: l.flock, Ranges: l.ranges}
+		for _, f := range l.openFiles() {
+			kept.fds = append(kept.fds, int(f.Fd()))
 		}
-		var files []*os.File
-		for _, fd := range kept.fds {
-			if fd, err := duplicate(fd); err == nil {
-				files = append(files, os.NewFile(uintptr(fd), "the file"))
-			}
-		}
-		if len(files) != len(kept.fds) {
-			continue
-		}
-		l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable, since: kept.Since, taken: lockCost * len(files)}
-		descriptorsTaken.Add(int64(l.taken)) // whatever the ceiling, since they are open already
-		if kept.Flocked {
-			l.flocked = files[0]
-		}
-		if kept.Ranged {
-			l.ranged, l.shared = files[len(files)-1], true // there is no telling any more
-		}
-		s.locks[kept.Handle] = l
+		locks = append(locks, kept)
 	}
+	for handle, fd := range s.removed {
+		locks = append(locks, keptLock{Handle: handle, Removed: true, fds: []int{fd}})
+	}
+	s.locker.publish(locks)
+}
+
+// keepLocks is saveLocks, and starts a keeper if one is needed. It needs the ledger's lock.
+func (s *server) keepLocks() {
+	if s.locker == nil && s.config.StartKeeper != nil && len(s.locks)+len(s.removed) > 0 {
+		s.locker = newLocker()
+	}
+	if s.saveLocks(); s.locker.needsKeeper() {
+		s.locker.startedAt = time.Now()
+		link, _ := s.startKeeper() // or else the next poll tries again
+		s.locker.giveTo(link)
+	}
+}
+
+// needsKeeper reports whether it has locks, and its keeper has gone or never came. One that cannot be started is tried once a second.
+func (k *locker) needsKeeper() bool {
+	return k != nil && len(k.queued) > 0 && (k.keeper == nil || isReadable(k.keeper, 0)) && time.Since(k.startedAt) > time.Second
+}
+
+// giveTo takes over the link to a keeper, or nil.
+func (k *locker) giveTo(link *os.File) {
+	k.keeper.Close()
+	if k.keeper = link; link != nil && sendFile(link, k.shelf) != nil {
+		link.Close()
+		k.keeper = nil
+	}
+}
+
+// withLedger makes a change that no server may make once it has been replaced.
+func (s *server) withLedger(ctx context.Context, change func()) error {
+	err := s.ledger.lock(ctx)
+	if err == nil {
+		change()
+		s.ledger.unlock()
+	}
+	return err
+}
+
+// mendKeeper replaces one that has been killed.
+func (s *server) mendKeeper(ctx context.Context) error {
+	if !s.serving || !s.locker.needsKeeper() {
+		return nil
+	}
+	return s.withLedger(ctx, s.keepLocks)
+}
+
+// claimLocks takes over those that the folder's keeper has, if there is one.
+func (s *server) claimLocks(ctx context.Context) error {
+	if err := s.ledger.lock(ctx); err != nil {
+		return err
+	}
+	defer s.ledger.unlock()
+	link, shelf, err := s.askKeeper(ctx)
+	if link == nil {
+		return err
+	}
+	defer shelf.Close()
+	for _, kept := range readShelf(shelf) {
+		s.takeKept(kept)
+	}
+	if s.locker = newLocker(); s.locker == nil {
+		link.Close()
+		return unix.EMFILE
+	}
+	s.saveLocks()
+	s.locker.giveTo(link)
+	return nil
+}
+
+func (s *server) takeKept(kept keptLock) {
+	if kept.Removed {
+		s.keepRemoved(kept.Handle, kept.fds[0])
+		closeAll(kept.fds)
+		return
+	}
+	l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable, since: kept.Since, taken: lockCost * len(kept.fds)}
+	descriptorsTaken.Add(int64(l.taken)) // whatever the ceiling, since they are open already
+	if kept.Flocked {
+		l.flocked = os.NewFile(uintptr(kept.fds[0]), "the file")
+	}
+	if kept.Ranged {
+		l.ranged, l.shared = os.NewFile(uintptr(kept.fds[len(kept.fds)-1]), "the file"), true // there is no telling any more
+	}
+	s.locks[kept.Handle] = l
 }
 
 // offerLocks begins a term. It tells the chip which locks have been held all along.
-func (s *server) offerLocks(ctx context.Context, journal uint64) error {
-	if journal != s.locksJournal {
-		s.dropLocks(anyLock)
-		s.dropAllRemoved()
+func (s *server) offerLocks(ctx context.Context, m foldermsg.Serving) error {
+	hasKeepers := s.config.StartKeeper != nil
+	if m.Journal != s.locksJournal || hasKeepers && m.Term != s.locksTerm+1 { // another server may have had the same open files since
+		s.leaveLocks()
 	}
-	if err := s.holdRemoved(ctx); err != nil {
+	if s.locksJournal, s.locksTerm = m.Journal, m.Term; hasKeepers && s.locker == nil && len(s.locks)+len(s.removed) == 0 {
+		if err := s.claimLocks(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.holdRemoved(ctx); err != nil || len(s.locks) == 0 {
 		return err
 	}
-	s.awaitOthersLocks(ctx)
-	if s.locksJournal, s.locksTerm = journal, s.ledger.term; len(s.locks) == 0 {
-		return nil
-	}
-	s.showBanner()
 	var kept foldermsg.Kept
 	for handle, l := range s.locks {
 		l.inherited, kept.Files = true, append(kept.Files, foldermsg.KeptFile{File: handle, Since: l.since})
@@ -268,27 +272,32 @@ func (s *server) offerLocks(ctx context.Context, journal uint64) error {
 	return s.send(ctx, kept)
 }
 
-func anyLock(*lockedFile) bool { return true }
-
-func isInherited(l *lockedFile) bool { return l.inherited }
-
-func (s *server) dropLocks(due func(*lockedFile) bool) {
-	maps.DeleteFunc(s.locks, func(_ foldermsg.Handle, l *lockedFile) bool {
-		if due(l) {
-			l.close()
+// endInherited gives up the locks that the chip has not named in this term. A paused server may have their files open too.
+func (s *server) endInherited(ctx context.Context) error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(s.locks)), func(l *lockedFile) bool { return l.inherited }) {
+		return nil
+	}
+	return s.withLedger(ctx, func() {
+		for handle, l := range s.locks {
+			if l.inherited {
+				_ = l.set(abi.F_UNLCK, nil) // or else the close does it
+				l.close()
+				delete(s.locks, handle)
+			}
 		}
-		return due(l)
+		s.saveLocks()
+		s.noteRanged()
 	})
-	s.saveLocks()
 }
 
-// endLocks leaves them in the Locker if the process is ending, since the next is to have them.
-func (s *server) endLocks() {
-	s.pool.mu.Lock()
-	if s.pool.closed {
-		s.config.Locker = nil
+// leaveLocks closes this server's descriptors. The keeper has its own, until the chip has no more use for them.
+func (s *server) leaveLocks() {
+	s.locker.close()
+	s.locker = nil
+	for _, l := range s.locks {
+		l.close()
 	}
-	s.pool.mu.Unlock()
-	s.dropLocks(anyLock)
+	clear(s.locks)
+	s.noteRanged()
 	s.dropAllRemoved()
 }

@@ -2,14 +2,14 @@ package folder
 
 import (
 	"os"
-	"os/exec"
 	"strconv"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/abi"
-	"rookery/internal/harness/need"
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
@@ -18,12 +18,7 @@ func TestManyLocksOutlastTheirServer(t *testing.T) {
 	count := min(1500, descriptorLimit()/8)
 	g := &gateway{T: t, dir: t.TempDir()}
 	g.host("seq " + strconv.Itoa(count) + " | xargs touch")
-	ends, err := LockerSockets()
-	g.check(err)
-	defer ends[0].Close()
-	defer ends[1].Close()
-	locker := OpenLocker(int(ends[0].Fd()), int(ends[1].Fd()))
-	s := &server{config: Config{Locker: locker}, locks: map[foldermsg.Handle]*lockedFile{}}
+	s := &server{locker: newLocker(), locks: map[foldermsg.Handle]*lockedFile{}}
 	for n := 1; n <= count; n++ {
 		l := &lockedFile{flocked: g.keepOpen(strconv.Itoa(n)), flock: abi.F_WRLCK}
 		g.check(l.setFlock(l.flock))
@@ -34,49 +29,91 @@ func TestManyLocksOutlastTheirServer(t *testing.T) {
 	for _, l := range s.locks { // as at its death
 		l.flocked.Close()
 	}
-	for _, l := range locker.locks[s.folder] {
-		closeAll(l.fds)
-	}
+	s.locker.in.Close()
 	for n := 1; n <= count; n++ {
 		if err := g.flock(strconv.Itoa(n)); err != unix.EWOULDBLOCK {
 			t.Fatalf("the host's lock of file %d of %d gives %v", n, count, err)
 		}
 	}
-	next := OpenLocker(int(ends[0].Fd()), int(ends[1].Fd()))
-	expect(t, "how many the next server has", len(next.locks[s.folder]), count)
-	next.dropUnclaimed()
+	next := readShelf(s.locker.shelf)
+	expect(t, "how many the next server has", len(next), count)
+	for _, l := range next {
+		closeAll(l.fds)
+	}
+	s.locker.close()
 	expect(t, "the host's lock once that has let go", g.flock("1"), nil)
 }
 
-// Linux refuses to send a file if the user has more in sockets than the sender may open, unless that is privileged.
-func TestABannerIsUpThoughItCannotBeSent(t *testing.T) {
-	const variable = "ROOKERY_TEST_FULL_SOCKETS"
-	if os.Getenv(variable) == "" {
-		args := []string{"env", os.Args[0], "-test.run=^" + t.Name() + "$"}
-		if os.Geteuid() == 0 {
-			need.Programs(t, "setpriv")
-			args = append([]string{"setpriv", "--bounding-set=-sys_resource,-sys_admin"}, args...)
-		}
-		cmd := exec.Command(args[0], args[1:]...)
-		cmd.Env = append(os.Environ(), variable+"=1")
-		if said, err := cmd.CombinedOutput(); err != nil {
-			t.Errorf("%v: %s", err, said)
-		}
-		return
+// It was starved, and comes to a Lock only when the next has begun.
+func TestAServerThatHasBeenReplacedTakesNoLock(t *testing.T) {
+	g := serving(t, ": >lock")
+	old, reports := g.pipe, g.reports
+	g.serve()
+	old.toServer <- foldermsg.Lock{File: g.target("lock"), Flock: abi.F_WRLCK}
+	select {
+	case answer := <-old.toGateway:
+		t.Errorf("it has answered %+v", answer)
+	case <-reports:
 	}
-	const limit = 32
-	g := &gateway{T: t, dir: t.TempDir()}
-	g.host(": >term")
-	term := g.keepOpen("term")
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET, 0)
-	g.check(err)
-	g.check(unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}))
-	for sent := 0; err == nil && sent <= 2*limit; sent++ {
-		err = unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(int(term.Fd())), nil, unix.MSG_DONTWAIT)
+	g.host("flock -n lock true")
+}
+
+// The first server is only paused. It has the same open file as the second, and comes to an unlock when that has taken over.
+func TestAKeeperPassesALockOnAndEndsWhenItIsUnwanted(t *testing.T) {
+	g, ended := newGateway(t, ": >lock"), make(chan struct{})
+	var unwanted atomic.Bool
+	g.startKeeper = func(k Keeping, listener *os.File) error {
+		fd, err := duplicate(int(listener.Fd()))
+		go func() {
+			defer close(ended)
+			k.Keep(os.NewFile(uintptr(fd), "listener"), func() bool { return !unwanted.Load() })
+		}()
+		return err
 	}
-	expect(t, "the last send", err, error(unix.ETOOMANYREFS))
-	b, err := newBanner(g.dir+"/term", os.Getpid())
+	g.serve()
+	target := g.target("lock")
+	g.toServer <- foldermsg.Lock{File: target, Flock: abi.F_WRLCK}
+	expect(t, "the lock's error", awaitMessage[foldermsg.Locked](g).Errno, 0)
+	old, reports := g.pipe, g.reports
+	g.serve()
+	kept := awaitMessage[foldermsg.Kept](g).Files
+	if len(kept) != 1 || kept[0] != (foldermsg.KeptFile{File: target.Handle, Since: 1}) {
+		t.Errorf("the next server has kept %+v", kept)
+	}
+	old.toServer <- foldermsg.Lock{File: target, Flock: abi.F_UNLCK}
+	<-reports
+	g.share.Close()
+	g.host("! flock -n lock true")
+	unwanted.Store(true)
+	select {
+	case <-ended:
+	case <-time.After(patience):
+		t.Fatal("the keeper goes on")
+	}
+	g.host("flock -w 60 lock true")
+}
+
+// awaitMessage passes over those of other types.
+func awaitMessage[T any](g *gateway) T {
+	for {
+		select {
+		case message := <-g.toGateway:
+			if wanted, is := message.(T); is {
+				return wanted
+			}
+		case <-time.After(patience):
+			g.Fatalf("no %T has come", *new(T))
+		}
+	}
+}
+
+func (g *gateway) keepOpen(name string) *os.File {
+	f, err := os.OpenFile(g.dir+"/"+name, os.O_RDWR, 0)
 	g.check(err)
-	defer b.close()
-	expect(t, "the next server's look", unix.FcntlFlock(term.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}), error(unix.EAGAIN))
+	g.Cleanup(func() { f.Close() })
+	return f
+}
+
+func (g *gateway) flock(name string) error {
+	return unix.Flock(int(g.keepOpen(name).Fd()), unix.LOCK_EX|unix.LOCK_NB)
 }

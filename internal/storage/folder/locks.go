@@ -33,30 +33,22 @@ func (l *lockedFile) close() {
 	giveBack(l.taken)
 }
 
+func (l *lockedFile) openFiles() []*os.File {
+	return slices.DeleteFunc([]*os.File{l.flocked, l.ranged}, func(open *os.File) bool { return open == nil })
+}
+
 // lock answers a Lock.
 func (s *server) lock(ctx context.Context, m foldermsg.Lock) error {
 	l := s.locks[m.File.Handle]
 	if l == nil {
 		l = &lockedFile{flock: abi.F_UNLCK, since: s.ledger.term}
 	}
-	answer := foldermsg.Locked{Question: m.Question}
-	gains, ranged := !m.Test && (l.inherited || l.gains(m)), l.ranged
-	name, err := s.openForLocks(l, m)
-	if ranged != nil && ranged != l.ranged { // or else its read locks would be in the way
-		s.saveLocks()
+	answer, gains := foldermsg.Locked{Question: m.Question}, !m.Test && (l.inherited || l.gains(m))
+	var name event
+	var err error
+	if replaced := s.withLedger(ctx, func() { name, err = s.changeLocks(l, m, &answer) }); replaced != nil {
+		return replaced
 	}
-	if err == nil && m.Test {
-		answer.Obstacle, err = l.test(m.Ranges)
-	} else if err == nil {
-		err = l.set(m.Flock, m.Ranges)
-		l.inherited = l.inherited && err != nil
-	}
-	s.locks[m.File.Handle] = l
-	if l.flock == abi.F_UNLCK && len(l.ranges) == 0 {
-		l.close()
-		delete(s.locks, m.File.Handle)
-	}
-	s.saveLocks()
 	answer.Errno = errnoOf(err)
 	if gains && err == nil {
 		s.noteUse(name)
@@ -70,6 +62,34 @@ func (s *server) lock(ctx context.Context, m foldermsg.Lock) error {
 		}
 	}
 	return s.send(ctx, answer)
+}
+
+// changeLocks needs the ledger's lock. It returns what openForLocks has.
+func (s *server) changeLocks(l *lockedFile, m foldermsg.Lock, answer *foldermsg.Locked) (event, error) {
+	old := lockedFile{ranged: l.ranged}
+	name, err := s.openForLocks(l, m)
+	if old.ranged != nil && old.ranged != l.ranged { // its read locks would be in the way
+		s.saveLocks()
+		_ = old.setRanges(nil) // or else the close does it
+		old.close()
+	}
+	if err == nil && m.Test {
+		answer.Obstacle, err = l.test(m.Ranges)
+	} else if err == nil {
+		err = l.set(m.Flock, m.Ranges)
+		l.inherited = l.inherited && err != nil
+	}
+	if err == unix.EAGAIN && m.Stuck {
+		answer.Awaited = s.awaitedBehind(l, m.Ranges)
+	}
+	s.locks[m.File.Handle] = l
+	if l.flock == abi.F_UNLCK && len(l.ranges) == 0 {
+		l.close()
+		delete(s.locks, m.File.Handle)
+	}
+	s.keepLocks()
+	s.noteRanged()
+	return name, err
 }
 
 // reportAfterLock reports what the lock's last holder has changed.
@@ -128,7 +148,8 @@ func countOf(truths ...bool) int {
 	return len(slices.DeleteFunc(truths, func(is bool) bool { return !is }))
 }
 
-// openRanged opens the file for writing only once a lock needs that, since the host cannot run it meanwhile. Read locks move to the new descriptor.
+// openRanged opens the file for writing only once a lock needs that, since the host cannot run it meanwhile. Read locks are taken
+// on the new descriptor too, and the old one is the caller's.
 func (l *lockedFile) openRanged(f file, writable bool) error {
 	ways := []int{unix.O_RDONLY}
 	if writable {
@@ -145,7 +166,6 @@ func (l *lockedFile) openRanged(f file, writable bool) error {
 		open.Close()
 		return err
 	}
-	l.ranged.Close()
 	l.ranged, l.writable = open, writable
 	return nil
 }

@@ -34,8 +34,8 @@ type Config struct {
 	DatesChip bool
 	// Ledgers returns the folder in which every server of this user on this machine has its ledger. It is nil if the chip ends with this process.
 	Ledgers func() (string, error)
-	// Locker is nil unless another process takes the place of this one when it dies.
-	Locker *Locker
+	// StartKeeper starts a process that calls Keep with a copy of the socket. It is nil if Ledgers is.
+	StartKeeper func(k Keeping, listener *os.File) error
 	// Linger is for how long a server goes on once no job has its folder, unless many others follow it. If it is 0, a server ends with its last Share.
 	Linger time.Duration
 	// Supervised says that another process takes the place of this one when it dies, though it has no client.
@@ -114,6 +114,8 @@ type Pool struct {
 	servers map[foldermsg.Folder]*server
 	// rested has the last servers to have come to rest, the latest last.
 	rested []*server
+	// ranged has, by server, the descriptors of its files that have record locks: see noteRanged.
+	ranged sync.Map
 }
 
 // NewPool returns one with no server yet.

@@ -83,12 +83,11 @@ type server struct {
 	dirty      *dirtySet
 	refuge     string
 	// locks outlast a session, and so do the descriptors of some removed files. Their Handles are those of locksJournal.
-	removed         map[foldermsg.Handle]int
-	locks           map[foldermsg.Handle]*lockedFile
-	banner          *banner // see showBanner
-	locksTerm       uint64
-	keepsLocksUntil time.Time // while it stands by
-	locksJournal    uint64
+	removed      map[foldermsg.Handle]int
+	locks        map[foldermsg.Handle]*lockedFile
+	locker       *locker // or nil
+	locksTerm    uint64
+	locksJournal uint64
 	*session
 }
 
@@ -165,8 +164,7 @@ var (
 
 // run returns when the server is no longer wanted, or cannot go on.
 func (s *server) run(ctx context.Context) error {
-	s.claimLocks()
-	defer s.endLocks()
+	defer s.leaveLocks()
 	for {
 		link, err := s.config.Dial(ctx, s.folder.Account)
 		if err != nil {
@@ -198,8 +196,8 @@ func (s *server) endSession(ctx context.Context, goesOn bool) (err error) {
 			err = s.endSync(ctx, outcome)
 		}
 	}
-	if !goesOn { // first, so that the next server finds them free
-		s.endLocks()
+	if !goesOn {
+		s.leaveLocks()
 	}
 	heard := s.link.Close() == nil && ctx.Err() != nil
 	s.endHolds()
@@ -324,7 +322,9 @@ func (s *server) converse(ctx context.Context) error {
 		case large := <-s.copied:
 			err = s.endLargeFetch(ctx, large)
 		case <-s.stoodBy:
-			s.standBy()
+			if s.stoodBy = nil; !s.serving {
+				s.leaveLocks()
+			}
 		case <-releaseDue:
 			releaseDue, err = nil, s.releaseLater(ctx)
 		case <-syncDue:
@@ -345,8 +345,8 @@ func (s *server) converse(ctx context.Context) error {
 }
 
 func (s *server) poll(ctx context.Context) error {
-	if s.idle {
-		return nil
+	if err := s.mendKeeper(ctx); err != nil || s.idle {
+		return err
 	}
 	if err := s.reportEvents(ctx); err != nil { // first, since they come in the host's order
 		return err
@@ -405,7 +405,7 @@ func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan ar
 func (s *server) handle(ctx context.Context, message any) error {
 	switch m := message.(type) {
 	case foldermsg.Standby:
-		s.stoodBy, s.keepsLocksUntil = time.After(0), time.Now().Add(claimWithin) // the one before it may only be its dead forerunner
+		s.stoodBy = time.After(standbyKeeps)
 		return nil
 	case foldermsg.ServedElsewhere:
 		for _, share := range s.pool.sharesOf(s) {
@@ -421,7 +421,11 @@ func (s *server) handle(ctx context.Context, message any) error {
 	case foldermsg.Idle:
 		s.outlived = m.InUse
 		s.noteJobless()
-		s.dropLocks(isInherited)
+		if !m.InUse { // or else the chip may have yet to name the locks of what is left running
+			if err := s.endInherited(ctx); err != nil {
+				return err
+			}
+		}
 		return s.endJobs()
 	case foldermsg.Wanted:
 		s.dismiss()
@@ -469,9 +473,6 @@ func (s *server) serve(ctx context.Context, request any) error {
 	case foldermsg.ProbeMode:
 		return s.probeMode(ctx, m)
 	case foldermsg.Lock:
-		if err := s.raiseBanner(ctx); err != nil {
-			return err
-		}
 		return s.lock(ctx, m)
 	case foldermsg.Hold:
 		s.dropRemoved(m.Closed)
@@ -525,7 +526,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	if err := s.setClock(ctx, foldermsg.Date{Now: m.Date, KeepShift: m.KeepShift, Latest: m.Latest}, s.offered); err != nil {
 		return err
 	}
-	return s.offerLocks(ctx, m.Journal)
+	return s.offerLocks(ctx, m)
 }
 
 // endJobs follows the last. While a process of theirs is left, all that the server knows and holds for that stays.
@@ -553,7 +554,9 @@ func (s *server) becomeIdle() {
 	s.dropViews()
 	s.forgetOldCopies()
 	s.handles.close()
-	s.dropAllRemoved()
+	if s.dropAllRemoved(); len(s.locks) == 0 {
+		s.leaveLocks() // which ends the keeper
+	}
 	clear(s.ledger.views)
 }
 

@@ -68,7 +68,7 @@ func (s *server) usersOf(handle foldermsg.Handle, f file, thorough bool) folderm
 	s.endWriting(handle) // with no name it cannot be run
 	var own []*os.File
 	if l := s.locks[handle]; l != nil {
-		own = slices.DeleteFunc([]*os.File{l.flocked, l.ranged}, func(open *os.File) bool { return open == nil })
+		own = l.openFiles()
 	}
 	if open := s.dirty.systems[f.device]; open != nil {
 		if st, err := statAt(int(open.Fd()), ""); err == nil && st.inode() == f.inode() {
@@ -175,7 +175,7 @@ func (a *attempt) watchUsers(t foldermsg.Target, p place) (after func()) {
 		a.intent.Users = a.result.Users
 		if held != nil && a.result.Users == foldermsg.HiddenUsers {
 			a.keepRemoved(t.Handle, f.fd)
-			a.saveLocks()
+			a.keepLocks()
 		}
 	}
 	if !local { // on NFS, a removed file that is open keeps its directory

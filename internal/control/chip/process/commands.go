@@ -10,7 +10,8 @@ import (
 const (
 	InstanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME --segment N]
 	SupervisorCommand = "_supervisor" // STATE --memo NAME [--kept] [--first] [--tied|--temporary]
-	FoldersCommand    = "_folders"    // STATE [--locker|--background]
+	FoldersCommand    = "_folders"    // STATE [--background]
+	LocksCommand      = "_locks"      // LEDGER
 	RescuerCommand    = "_rescuer"    // STATE
 	TrimCommand       = "_trim"       // STORE
 	FirstFlag         = "--first"
@@ -19,7 +20,6 @@ const (
 	MemoFlag          = "--memo"
 	SegmentFlag       = "--segment"
 	KeptFlag          = "--kept"
-	LockerFlag        = "--locker"
 	BackgroundFlag    = "--background"
 	TiedFlag          = "--tied"
 	TemporaryFlag     = "--temporary"

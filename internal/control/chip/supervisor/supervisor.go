@@ -25,7 +25,6 @@ import (
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
-	"rookery/internal/storage/folder"
 )
 
 // LookAgain tells a supervisor that a hold has been lifted. Its default action is to do nothing, so
@@ -47,7 +46,7 @@ const (
 
 // supervisor restarts instances that die, and the folder server, and rolls the chip back after a loss of power.
 // Its only other duties are to have them take turns at the
-// host's cores, and to keep their memos and the folder server's locks. Nothing is lost with those, so another can take its place at any time.
+// host's cores, and to keep their memos. Nothing is lost with those, so another can take its place at any time.
 type supervisor struct {
 	chip      Processes
 	tied      bool // to an owner
@@ -57,8 +56,7 @@ type supervisor struct {
 	children  map[int]int // instances by pid
 	memos     memos
 	rollbacks rollbacks
-	folders   ward       // the folder server
-	locker    []*os.File // the sockets of its folder.Locker
+	folders   ward // the folder server
 	// isDisowned reports that the state folder has been removed, even if there is another in its place.
 	isDisowned func() bool
 }
@@ -240,13 +238,7 @@ func (s *supervisor) tendFolderServer() time.Duration {
 	} else if p.PID() != 0 || time.Now().Before(w.notBefore) {
 		return adoptedPoll
 	}
-	if s.locker == nil {
-		s.locker, _ = folder.LockerSockets() // or else jobs' locks end with the server
-	}
-	l := process.Launch{Args: []string{process.FoldersCommand, s.chip.State}, Output: p.Log(), Sockets: s.locker}
-	if s.locker != nil {
-		l.Args = append(l.Args, process.LockerFlag)
-	}
+	l := process.Launch{Args: []string{process.FoldersCommand, s.chip.State}, Output: p.Log()}
 	if s.tied {
 		l.Sys.Pdeathsig = syscall.SIGKILL
 	}

@@ -125,6 +125,6 @@
 // When a server detaches or is dismissed, its locks count as lost, unless the next says that it has Kept them,
 // or it had been asked to give them up and the Results show that it made all the changes before that.
 // Jobs wait, and their changes are kept.
-// The next server is sent those, then the locks that jobs hold, and then a List of each directory that they have used. The
-// gateway itself reports a conflict if a lock cannot be had again, or if a file that was locked or was read under a lock has changed.
+// The next server is sent those and a Check, upon whose answer the gateway stops the jobs that have lost a lock.
+// It is then sent the locks that jobs hold, and a List of each directory that they have used.
 package foldermsg

@@ -9,7 +9,7 @@ import (
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Shifted{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
 		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{},
-		AskIfWanted{}, Wanted{})
+		AskIfWanted{}, Wanted{}, AskIfKept{}, StillKept{})
 }
 
 // An Account names one user, with one set of groups, on one machine. It is a hash of those.
@@ -383,6 +383,14 @@ type Lock struct {
 	Ranges []Range
 	// Test only asks whether the one Range could be had, as F_OFD_GETLK does.
 	Test bool
+	// Stuck says that a process has waited a while for the new Range, and asks for an Awaited.
+	Stuck bool
+}
+
+// An Awaited is a record lock that a program of the host's waits for, and that a job's is in the way of.
+type Awaited struct {
+	File  Handle
+	Range Range
 }
 
 // Locked answers Lock. Errno is EAGAIN if a program of the host's is in the way, and ESTALE as in Fetched.
@@ -391,6 +399,8 @@ type Locked struct {
 	Errno    abi.Errno
 	// Obstacle is what a Test has found in the way.
 	Obstacle Range
+	// Awaited, unless it is zero, is what the program that is in the way waits for, itself or through others.
+	Awaited Awaited
 }
 
 // Kept is the first thing that a server says after Serving, if it has an earlier term's locks.
@@ -401,6 +411,15 @@ type KeptFile struct {
 	File  Handle
 	Since uint64
 }
+
+// AskIfKept is the only message of an attachment, from the process that keeps a lost server's locks. Ledgers are as in that one's Serve.
+type AskIfKept struct {
+	Journal uint64
+	Ledgers FileID
+}
+
+// StillKept answers it.
+type StillKept struct{ Wanted bool }
 
 // Check asks for all that the host has changed until now.
 type Check struct {

@@ -1,0 +1,66 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"rookery/internal/control/chip/process"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/folder"
+	"rookery/internal/storage/hostfile"
+)
+
+// A lock keeper (package folder) belongs to no supervisor and to no session, so that it outlives whatever ends its folder's server.
+
+type keeperBrief struct {
+	Chip    chipBrief
+	Keeping folder.Keeping
+}
+
+// startKeeper is folder.Config's.
+func (c *Chip) startKeeper(k folder.Keeping, listener *os.File) error {
+	return launchDetached([]string{process.LocksCommand, k.Ledger}, os.DevNull, listener, keeperBrief{c.brief(), k})
+}
+
+// keepLocks is the life of a lock keeper.
+func keepLocks() error {
+	var brief keeperBrief
+	if err := readBrief(&brief); err != nil {
+		return err
+	}
+	c, heard := brief.Chip.open(), time.Now()
+	brief.Keeping.Keep(os.NewFile(listenerFD, "the keeper's socket"), func() bool {
+		if hostfile.IsGone(c.State) || !c.IsOutside() && (!c.IsDescribed() || c.CheckSame() != nil) {
+			return false
+		}
+		wanted, err := c.askIfKept(brief.Keeping)
+		if err == nil || !c.IsOutside() {
+			heard = time.Now()
+		}
+		return wanted || err != nil && time.Since(heard) < backgroundPatience
+	})
+	return nil
+}
+
+func (c *Chip) askIfKept(k folder.Keeping) (bool, error) {
+	if !c.IsOutside() && len(c.Hosts) < 2 && !c.processes().Running() {
+		return false, ErrDown
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	link, err := c.dialGateway(ctx, k.Account)
+	if err != nil {
+		return false, err
+	}
+	defer link.Close()
+	if err := link.Send(ctx, k.Question); err != nil {
+		return false, err
+	}
+	answer, err := link.Receive(ctx)
+	if kept, is := answer.(foldermsg.StillKept); is || err != nil {
+		return kept.Wanted, err
+	}
+	return false, errors.New("the chip has refused the question")
+}
