@@ -157,7 +157,7 @@ def shared_input(r):
 @rule
 def folder(r):
     if any(c["status"] for c in r["jobs"]):
-        yield from (gave("P36" if "had a lock on it" in c["err"] else "P36 P24 P17", c) for c in r["jobs"] if not unsent(c))  # a lost lock that is told of breaks only that
+        yield from (gave("P36 P24 P17", c) for c in r["jobs"] if not unsent(c))
         return
     yield same("P70 P37", "the host's tree", r["seen"], "=" + r["given"])
     yield same("P70", "changes under :ro", r["ro"], ["E30"] * 3)
