@@ -14,3 +14,5 @@ A claim has the directories on its way, so it also meets a rival above or beneat
 **Cost.** A round trip for each such mount. Two machines that mount their own copies of one path at the same time must write `DIR:DIR`.
 
 **Left.** A folder that is moved while a job has it is not seen to collide with a later job's folder above its old path.
+
+**Timed.** An empty job with one read-only `--mount`, 100 times, twice, on a busy machine: 41.8 and 41.2 ms at c3ad71be, and 40.5 and 46.2 ms with this and the fixes of sa3, sa4 and sa10.
