@@ -200,6 +200,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [descriptor-budget.md](descriptor-budget.md): one budget for a server's descriptors.
 - [one-server-for-an-account.md](one-server-for-an-account.md): what one journal for an account still takes.
 - [asking-the-host.md](asking-the-host.md): streams wait where the chip had guessed, and what exact reads of stdin would cost.
+- [descriptors-of-the-hosts-programs.md](descriptors-of-the-hosts-programs.md): the host's own description where there is one, and a loan of bytes where there is none.
 - [harnesses.md](harnesses.md): the host's programs, chroots and CPU time under `riscv64`.
 - [modelled-cores.md](modelled-cores.md): cycles come from samples that fit any core; the errors against two boards and gem5.
 - [modelled-fabric.md](modelled-fabric.md): each call's real messages are played on a network; barriers; the critical path.

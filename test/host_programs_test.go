@@ -45,6 +45,48 @@ END'; sh '$H print 3 three; $H print 3 no 3>&-' 3> >(sed s/^/host:/ >f); wait $!
 	}
 }
 
+// From `begin` until `end` a program of the host's has all that the guest's shell has, and reads none of it.
+func TestAHostsProgramSharesItsDescriptorsAsUnderQemu(t *testing.T) {
+	t.Parallel()
+	chip, host := up(t, 3), native(t)
+	const steps = `begin() { rm -f up; $H write up x cat go >/dev/null & until [ -e up ]; do sleep 0.01; done; }; end() { : >go; wait; }`
+	for name, script := range map[string]string{
+		"a file that it does not read":   `seq 30000 >f; sh '{ begin; read a; cksum <&3; end; } 3<f </dev/null'`,
+		"a pipe that it does not read":   `sh 'seq 30000 | { exec 3<&0; begin; read a; echo $a; cksum; end; }'`,
+		"a file with no name":            `seq 30000 >f; sh 'exec 3<f; rm f; begin; read a <&3; $H byte 3; echo $a; cksum <&3; end'`,
+		"a pipe in turns":                `sh 'seq 9 | { while read n; do $H byte 0 byte 0 print 1 $n; done; }'`,
+		"a pipe side by side":            `sh 'seq 50000 | { exec 3<&0; for i in 1 2 3; do $H read 3 >$i.part & done; cat >4.part; wait; }'; cat *.part | od -vAn -tu1 -w1 | sort | cksum`,
+		"a conversation":                 `sh 'mkfifo /dev/shm/$$; { echo a; read b </dev/shm/$$; echo $b; } | $H byte 0 byte 0 print 3 b read 0 3>/dev/shm/$$; rm /dev/shm/$$'`,
+		"the rest of the job's stdin":    `seq 30000 | { sh 'read a; $H exit 0; read b; $H byte 0 byte 0; read c; echo $a $b $c'; cksum; }`,
+		"the job's stdin that is a file": `seq 9 >f; { sh 'read a; $H seek 0 2 byte 0; read b; read b; echo $a $b'; cat; } <f`,
+		"a child that outlives it": `seq 30000 >f; late='exec 3<&0; (until [ -e ended ]; do sleep 0.01; done; cksum <&3) &'; export late
+			sh '{ $H system "$late" <f; : >ended; } | cat; rm ended; cat f | { $H system "$late"; : >ended; } | cat'`,
+		"an offset":                     `sh '{ echo abc; $H seek 1 -2 print 1 d; echo e; } >f; od -c f; { $H byte 0; read a; echo $a; } <f'`,
+		"writers side by side":          `sh '{ for i in 1 2 3 4 5 6; do $H print 1 host$i & echo guest$i; done; wait; } >f'; sort f`,
+		"the job's output":              `sh 'echo a; $H seek 1 0 lock 1; echo b' >f; cat f`,
+		"a lock that is held":           `flock f $Q $P/static system '$H lock 9 9>f'`,
+		"a lock that stays":             `sh 'exec 9>f; $H lock 9; flock -n f echo free; flock -n 9 && echo ours; exec 9>&-; flock -n f echo free' 2>/dev/null`,
+		"a program that it has written": `sh '$H cat $H >copy; chmod +x copy; ./copy print 1 ran'`,
+		"a limit on files":              `sh 'ulimit -f 1; $H cat $H >f; wc -c <f' 2>/dev/null`,
+		"a signal to its group":         `sh 'setsid $H system "echo >up; sleep 600; :" 3>&1 >/dev/null & until [ -e up ]; do sleep 0.01; done; kill -TERM -$!' | cat`,
+		"a umask in a container":        `$H contain exec $Q $P/static system 'umask 077; $H write f x mode f'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			asUnderQemu(t, chip, `export H=`+host+`; mkfifo go; sh() { $Q $P/static system '`+steps+`;'"$1"; }; `+script)
+		})
+	}
+}
+
+func TestAHostsProgramCannotBeStoppedByTheTerminal(t *testing.T) {
+	t.Parallel()
+	chip, programs := upWith(t, rookery(t), "--kernels", "3"), must(buildEmulated())(t)
+	script := "export ROOKERY_STATE=" + chip.State + "; exec " + chip.Binary.Path + " riscv64 " + programs + "/static exec " + native(t) + " cat /dev/tty"
+	s, _ := beginOnTerminal(t, exec.CommandContext(within(t, 1), "sh", "-c", script))
+	s.await("ENXIO")
+	s.ends(0)
+}
+
 func TestAHostsProgramRunsOnceAndEndsWithItsJob(t *testing.T) {
 	t.Parallel()
 	chip, host := up(t, 3), native(t)

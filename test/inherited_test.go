@@ -73,6 +73,22 @@ func TestAnInheritedPipeIsTheHostsOwn(t *testing.T) {
 	t.Run("a close with no chip", func(t *testing.T) { asUnderQemu(t, nil, prelude+"export ROOKERY_HOME=$PWD/store; "+closes) })
 }
 
+func TestAFIFOIsTheHostsOwn(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for name, script := range map[string]string{
+		"from the host":            `$Q $P/static cat p | cksum & seq 30000 >p; wait`,
+		"to the host":              `$Q $P/static write p word & cat p; wait`,
+		"a writer with no bytes":   `$Q $P/static cat p print 1 end & : >p; wait`,
+		"a jobserver":              `exec 3<>p; echo host >&3; sh 'exec 4<>p; echo guest >&4; read a <&4; echo $a' 3>&-; head -n1 <&3`,
+		"between commands":         `$Q $P/static write p word & $Q $P/static cat p; wait`,
+		"one that a job made":      `sh 'mkfifo q; for i in 1 2 3; do echo $i >q & cat q; wait; done'`,
+		"an open that is given up": `sh 'timeout 0.1 cat p; echo $?; timeout 0.1 tee p </dev/null; echo $?'; dd oflag=nonblock of=p </dev/null; echo $?`,
+	} {
+		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, `mkfifo p; sh() { $Q $P/static system "$1"; }; `+script) })
+	}
+}
+
 func TestAnInheritedTerminalGetsTheKeys(t *testing.T) {
 	t.Parallel()
 	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/descriptors.c")

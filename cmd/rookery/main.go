@@ -16,6 +16,7 @@ import (
 
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -29,6 +30,7 @@ type exitStatus int
 func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
 
 func main() {
+	client.LaunchIfAsked()
 	chip.Main()
 	err := execute()
 	if status, ok := errors.AsType[exitStatus](err); ok {

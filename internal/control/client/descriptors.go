@@ -20,10 +20,12 @@ type descriptor struct {
 	mu sync.Mutex
 	// numbers are its own and those of its copies. There are none once it is closed.
 	numbers []int
+	first   int  // is set for one that an OpenCall has made, and needs no lock
 	appends bool // the description has O_APPEND
 	flags   sharedFlags
 	pipe    bool
 	seen    unix.Stat_t // after the last call
+	polls   polls
 }
 
 func sharedDescriptors(all []message.Descriptor) map[int]*descriptor {
@@ -40,11 +42,23 @@ func sharedDescriptors(all []message.Descriptor) map[int]*descriptor {
 
 // callDescriptor answers on a goroutine of its own, since a disk may be slow.
 func (s *session) callDescriptor(ctx context.Context, m message.DescriptorCall) {
-	asker, d, programs := s.link.Load(), s.descriptors[m.Descriptor], s.hostPrograms
+	asker, programs := s.link.Load(), s.hostPrograms
+	if m.Kind == message.CancelCall {
+		programs.cancel(m.Serial)
+		return
+	}
+	wait, done := programs.begin(ctx, m.Serial)
+	d := s.descriptorFor(m)
+	if m.Start != nil {
+		s.findClients(m.Start.Descriptors)
+	}
 	go func() {
+		defer done()
 		result := message.DescriptorResult{Serial: m.Serial, Errno: abi.EBADF}
 		if m.Program != 0 {
-			result.Errno = errnoOf(programs.call(m, &result))
+			result.Errno = errnoOf(programs.call(wait, m, &result))
+		} else if m.Kind == message.OpenCall {
+			result.Errno = errnoOf(programs.open(wait, m, &result))
 		} else if d != nil {
 			if m.Kind == message.PollCall {
 				d.awaitEvents(ctx, uint32(m.Size))
@@ -53,6 +67,35 @@ func (s *session) callDescriptor(ctx context.Context, m message.DescriptorCall) 
 		}
 		asker.send(ctx, result)
 	}()
+}
+
+// descriptorFor returns nil if the call is for none that this process has.
+func (s *session) descriptorFor(m message.DescriptorCall) *descriptor {
+	d := s.descriptor(m.Descriptor)
+	if m.Kind == message.CloseCall && m.Program == 0 {
+		s.hostPrograms.forgetOpened(m.Descriptor)
+	}
+	return d
+}
+
+func (s *session) descriptor(number int) *descriptor {
+	if number >= message.FirstOpened {
+		return s.hostPrograms.findOpened(number)
+	}
+	return s.descriptors[number]
+}
+
+// findClients gives each CopyOfClients of a file that has been opened for the job this process's own number, or -1. The job keeps them open until the program has ended.
+func (s *session) findClients(all []message.HostDescriptor) {
+	for i, given := range all {
+		if given.Kind != message.CopyOfClients || given.Of < message.FirstOpened {
+			continue
+		}
+		all[i].Of = -1
+		if d := s.descriptor(given.Of); d != nil {
+			all[i].Of = d.first
+		}
+	}
 }
 
 // errnoOf is what a guest is told of an error of the host's.
@@ -96,6 +139,7 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 	case message.LockCall:
 		result.Obstacle, err = lockDescription(uintptr(fd), m.Lock)
 	case message.CloseCall:
+		d.polls.end()
 		for _, fd := range d.numbers {
 			err = errors.Join(err, unix.Close(fd))
 		}

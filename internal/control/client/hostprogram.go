@@ -1,13 +1,14 @@
 package client
 
 import (
-	"errors"
-	"io"
+	"cmp"
+	"context"
+	"math"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,8 @@ import (
 type hostPrograms struct {
 	mu       sync.Mutex
 	bySerial map[uint64]*hostProgram // nil once the job is over
+	// opened has the *descriptor of each OpenCall by its number, and waits the context.CancelFunc of each call that is being made, by its serial.
+	opened, waits sync.Map
 }
 
 type hostProgram struct {
@@ -30,15 +33,6 @@ type hostProgram struct {
 	pipes  map[int]*programPipe // by the program's descriptor
 	// open counts the calls that are yet to come, each the last of its kind, before it can be forgotten.
 	open int
-}
-
-// A programPipe is one that the program reads or writes.
-type programPipe struct {
-	ours *os.File
-	// theirs is kept if the program reads it, to get back what it leaves. Otherwise taken counts what has been read from ours.
-	theirs *os.File
-	mu     sync.Mutex
-	taken  int64
 }
 
 func newHostPrograms(e *message.Emulated) *hostPrograms {
@@ -62,12 +56,30 @@ func (all *hostPrograms) close() {
 func (p *hostProgram) closePipes() {
 	for _, pipe := range p.pipes {
 		pipe.ours.Close()
-		pipe.theirs.Close()
+	}
+}
+
+// begin returns the context that a CancelCall ends, and what is to follow the call.
+func (all *hostPrograms) begin(ctx context.Context, serial uint64) (context.Context, func()) {
+	if all == nil {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	all.waits.Store(serial, cancel)
+	return ctx, func() { all.cancel(serial) }
+}
+
+func (all *hostPrograms) cancel(serial uint64) {
+	if all == nil {
+		return
+	}
+	if cancel, waits := all.waits.LoadAndDelete(serial); waits {
+		cancel.(context.CancelFunc)()
 	}
 }
 
 // call may wait for long. It refuses everything for a job that is not emulated, whose hostPrograms is nil.
-func (all *hostPrograms) call(m message.DescriptorCall, result *message.DescriptorResult) (err error) {
+func (all *hostPrograms) call(wait context.Context, m message.DescriptorCall, result *message.DescriptorResult) (err error) {
 	if all == nil {
 		return unix.EPERM
 	} else if m.Kind == message.StartCall && m.Start != nil {
@@ -82,22 +94,22 @@ func (all *hostPrograms) call(m message.DescriptorCall, result *message.Descript
 	last := false
 	switch pipe := p.pipes[m.Descriptor]; {
 	case m.Kind == message.SignalCall:
-		err = all.signal(m.Program, syscall.Signal(m.Size))
+		err = all.signal(m.Program, syscall.Signal(m.Size), m.Group)
 	case m.Kind == message.WaitCall:
 		<-p.ended
 		result.Count, result.Written, result.Changed, last = int(p.status), p.written(), true, true
+		result.Deserted = p.deserted()
 	case pipe == nil:
 		err = unix.EBADF
 	case m.Kind == message.WriteCall:
-		result.Count, _ = pipe.ours.Write(m.Bytes) // which is short only once the program has ended
+		result.Count, err = pipe.lend(wait, m.Bytes)
+	case m.Kind == message.PollCall:
+		err = pipe.awaitDesertion()
 	case m.Kind == message.CloseCall:
-		err, last = pipe.ours.Close(), pipe.theirs == nil
-	case pipe.theirs == nil:
+		err, last = pipe.ours.Close(), true
+	default:
 		result.Bytes, err = pipe.read()
 		result.Changed = true
-	default: // the other end is closed by now
-		result.Bytes, err = io.ReadAll(pipe.theirs)
-		last = true
 	}
 	if last {
 		all.release(m.Program, p)
@@ -105,13 +117,25 @@ func (all *hostPrograms) call(m message.DescriptorCall, result *message.Descript
 	return err
 }
 
-func (all *hostPrograms) signal(serial uint64, sig syscall.Signal) error {
+func (all *hostPrograms) signal(serial uint64, sig syscall.Signal, group bool) error {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if p := all.bySerial[serial]; p != nil {
-		return unix.Kill(p.pid, sig)
+	p := all.bySerial[serial]
+	if p == nil {
+		return unix.ESRCH
 	}
-	return unix.ESRCH
+	target := p.pid
+	if its, _ := unix.Getpgid(p.pid); group && its == p.pid {
+		target = -p.pid
+	}
+	err := unix.Kill(target, sig)
+	// Its parent has not seen it stop, and so would never have it go on and take a signal that asks for its end.
+	var stop unix.Siginfo
+	if slices.Contains([]syscall.Signal{unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGHUP}, sig) &&
+		unix.Waitid(unix.P_PID, p.pid, &stop, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && stop.Signo != 0 {
+		err = unix.Kill(target, unix.SIGCONT)
+	}
+	return err
 }
 
 func (all *hostPrograms) release(serial uint64, p *hostProgram) {
@@ -122,42 +146,6 @@ func (all *hostPrograms) release(serial uint64, p *hostProgram) {
 		delete(all.bySerial, serial)
 		_, _ = unix.Wait4(p.pid, nil, unix.WNOHANG, nil) // its status is known
 	}
-}
-
-// read returns no bytes at the end.
-func (pipe *programPipe) read() (data []byte, err error) {
-	raw, err := pipe.ours.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	data = make([]byte, message.PipeCapacity)
-	var count int
-	failure := raw.Read(func(fd uintptr) bool {
-		pipe.mu.Lock()
-		defer pipe.mu.Unlock()
-		count, err = unix.Read(int(fd), data)
-		pipe.taken += int64(max(count, 0))
-		return err != unix.EAGAIN
-	})
-	return data[:max(count, 0)], errors.Join(failure, err)
-}
-
-// written counts what has gone into each of the pipes that the program writes.
-func (p *hostProgram) written() map[int]int64 {
-	counts := map[int]int64{}
-	for number, pipe := range p.pipes {
-		raw, err := pipe.ours.SyscallConn()
-		if pipe.theirs != nil || err != nil {
-			continue
-		}
-		_ = raw.Control(func(fd uintptr) { // if it is closed, nothing more is to come
-			pipe.mu.Lock()
-			defer pipe.mu.Unlock()
-			waiting, _ := unix.IoctlGetInt(int(fd), unix.TIOCINQ)
-			counts[number] = pipe.taken + int64(waiting)
-		})
-	}
-	return counts
 }
 
 func (all *hostPrograms) start(serial uint64, program *message.HostProgram) error {
@@ -204,20 +192,26 @@ func (p *hostProgram) makeDescriptors(descriptors []message.HostDescriptor) (fil
 		case message.CopyOfClients:
 			files = append(files, uintptr(d.Of))
 			continue
+		case message.OpensPath:
+			fd, err := openForJob(context.Background(), cmp.Or(d.Open, new(message.HostOpen)))
+			if err != nil { // as for a directory that the job has inherited
+				files = append(files, closed)
+				continue
+			}
+			theirs = os.NewFile(uintptr(fd), d.Open.Path)
 		case message.ReadsPipe:
 			theirs, ours, err = os.Pipe()
-			p.pipes[d.Number] = &programPipe{ours: ours, theirs: theirs}
+			p.pipes[d.Number] = &programPipe{ours: ours, input: true}
 		case message.WritesPipe:
 			ours, theirs, err = os.Pipe()
-			p.pipes[d.Number], lent = &programPipe{ours: ours}, append(lent, theirs)
+			p.pipes[d.Number] = &programPipe{ours: ours}
 		default:
 			theirs, err = os.Open(os.DevNull)
-			lent = append(lent, theirs)
 		}
 		if err != nil {
 			return nil, lent, err
 		}
-		files = append(files, theirs.Fd())
+		files, lent = append(files, theirs.Fd()), append(lent, theirs)
 	}
 	for len(files) < message.Streams { // or it would have this process's own
 		files = append(files, closed)
@@ -228,8 +222,11 @@ func (p *hostProgram) makeDescriptors(descriptors []message.HostDescriptor) (fil
 // run has a thread to itself, which ends with it. That thread has the program's umask, and its end kills the program even if this process is killed.
 func (p *hostProgram) run(program *message.HostProgram, files []uintptr, started chan<- error) {
 	runtime.LockOSThread()
-	if unix.Unshare(unix.CLONE_FS) == nil { // which some sandboxes refuse. Few guests change their umask
+	own := ownUmask()
+	hasUmask := own != nil && *own == program.Umask
+	if !hasUmask && unix.Unshare(unix.CLONE_FS) == nil { // which some sandboxes refuse
 		unix.Umask(int(program.Umask))
+		hasUmask = true
 	}
 	if program.Dir == "" {
 		started <- unix.ENOENT
@@ -244,16 +241,15 @@ func (p *hostProgram) run(program *message.HostProgram, files []uintptr, started
 	// In a group of its own, it gets the keyboard's signals only by way of the job.
 	attributes := &syscall.ProcAttr{Dir: program.Dir, Env: program.Env, Files: files, Sys: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}}
 	var err error
-	p.pid, err = syscall.ForkExec(program.Path, program.Args, attributes)
+	if hasUmask && program.MostFileSize == math.MaxInt64 && !hasTerminal() {
+		p.pid, err = syscall.ForkExec(program.Path, program.Args, attributes)
+	} else {
+		p.pid, err = startByLauncher(program, attributes)
+	}
 	if started <- err; err != nil {
 		return
 	}
 	p.status = awaitEnd(p.pid)
-	for _, pipe := range p.pipes {
-		if pipe.theirs != nil {
-			_ = pipe.ours.SetWriteDeadline(time.Now()) // unless it is closed already
-		}
-	}
 	close(p.ended)
 }
 

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"strconv"
-	"time"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -18,22 +18,49 @@ func pollEvents(fd int, events int16, waitMilliseconds int) uint32 {
 	return uint32(fds[0].Revents)
 }
 
+// polls are the waits on one descriptor. Each keeps its file open, and so its pipe's end, so a close must end them first.
+type polls struct {
+	running sync.WaitGroup
+	// stop is an eventfd, which is made for the first. It is 0 until then, as the streams have that number.
+	stop int
+}
+
+// end is called once, with the descriptor's lock.
+func (p *polls) end() {
+	if p.stop > 0 {
+		_, _ = unix.Write(p.stop, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // the counter cannot fill up
+	}
+	if p.running.Wait(); p.stop > 0 {
+		unix.Close(p.stop)
+	}
+}
+
 // awaitEvents is the wait of a PollCall. It also ends when the descriptor has been closed.
 func (d *descriptor) awaitEvents(ctx context.Context, known uint32) {
-	const lookEveryMilliseconds = 50 // no poll tells that an event has ceased, and each keeps its file open
-	for ctx.Err() == nil {
-		d.mu.Lock()
-		numbers := d.numbers
-		d.mu.Unlock()
-		if len(numbers) == 0 || pollEvents(numbers[0], pipeEvents, 0) != known {
-			return
-		}
-		if known&^pipeEvents != 0 { // which would end a poll at once
-			time.Sleep(lookEveryMilliseconds * time.Millisecond)
-		} else {
-			pollEvents(numbers[0], int16(pipeEvents&^known), lookEveryMilliseconds)
-		}
+	for ctx.Err() == nil && d.pollOnce(known) {
 	}
+}
+
+// pollOnce reports whether the descriptor was open, and had the known events.
+func (d *descriptor) pollOnce(known uint32) bool {
+	const lookEveryMilliseconds = 50 // no poll tells that an event has ceased
+	d.mu.Lock()
+	if len(d.numbers) == 0 || pollEvents(d.numbers[0], pipeEvents, 0) != known {
+		d.mu.Unlock()
+		return false
+	}
+	if d.polls.stop <= 0 {
+		d.polls.stop, _ = unix.Eventfd(0, unix.EFD_CLOEXEC) // or else a close waits for the poll to time out
+	}
+	fds := []unix.PollFd{{Fd: int32(d.polls.stop), Events: unix.POLLIN}}
+	if known&^pipeEvents == 0 { // any other would end a poll at once
+		fds = append(fds, unix.PollFd{Fd: int32(d.numbers[0]), Events: int16(pipeEvents &^ known)})
+	}
+	d.polls.running.Add(1)
+	defer d.polls.running.Done()
+	d.mu.Unlock()
+	_, _ = unix.Poll(fds, lookEveryMilliseconds) // only a signal fails it
+	return true
 }
 
 // callPipe makes a call on a message.Pipe.

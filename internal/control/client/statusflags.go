@@ -34,7 +34,7 @@ func (s *sharedFlags) follow(fd uintptr, m message.StatusFlags) uint32 {
 
 // setStatusFlags changes those of an output on the goroutine that writes it.
 func (s *session) setStatusFlags(m message.StatusFlags) {
-	if d := s.descriptors[m.Descriptor]; d != nil && m.Descriptor > 2 {
+	if d := s.descriptor(m.Descriptor); d != nil && m.Descriptor > 2 {
 		d.followFlags(m)
 		return
 	} else if m.Descriptor > 2 {

@@ -125,6 +125,14 @@ type object struct {
 // File is what the capability opens.
 func (d *Description) File() File { return d.object.file }
 
+// Wrap gives the family a File that passes on to its present one the calls that are in progress. It must not be one that roams.
+func (d *Description) Wrap(file File) {
+	if d.object.party != nil {
+		panic("caps: a file that roams is being wrapped")
+	}
+	d.object.file = file
+}
+
 // Poller returns what tells the readiness of this description, or nil if its File is always ready.
 func (d *Description) Poller() Poller {
 	if file, ok := d.File().(Sided); ok {

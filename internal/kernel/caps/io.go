@@ -48,10 +48,20 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 	return nil
 }
 
-// takeOffset is Position.Lock. If the file is Distant, whoever has the offset may keep it for ever, and so an
+// LockOffset is Position.Lock. It wakes those who Watch, since whoever has the offset may be keeping it only until it is wanted.
+func (d *Description) LockOffset(t *node.Task) error {
+	waiting := d.Position.Waiting()
+	err := d.Position.Lock(t)
+	if waiting == 0 && d.Position.Waiting() > 0 {
+		d.changed.WakeAll()
+	}
+	return err
+}
+
+// takeOffset is LockOffset. If the file is Distant, whoever has the offset may keep it for ever, and so an
 // interrupt ends the wait with the given error.
 func (d *Description) takeOffset(t *node.Task, interrupted error) error {
-	err := d.Position.Lock(t)
+	err := d.LockOffset(t)
 	if _, distant := d.File().(Distant); err != nil && distant && t.Interrupted() {
 		d.Position.Unlock(t)
 		return interrupted

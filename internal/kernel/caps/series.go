@@ -58,6 +58,9 @@ func (x *transfer) endInSeries(t *node.Task, d *Description, id node.Name, moved
 // endInSeries follows a Write that is one of a series. It returns nil unless the series goes on.
 func (w *Write) endInSeries(t *node.Task, d *Description) (answer *Unfinished) {
 	file, excludes := d.File().(Excluder)
+	if _, shared := d.File().(HostShared); shared && w.transfer.call.AtRootOffset { // the host must see each chunk move the offset
+		excludes = false
+	}
 	goesOn := excludes && w.Series.Rest > 0 && w.written == len(w.Bytes)
 	if w.transfer.endInSeries(t, d, w.Series.ID, w.written > 0, goesOn); !goesOn {
 		return nil

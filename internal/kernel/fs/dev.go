@@ -190,7 +190,8 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 	special := Special{a.stat(p.found.Ref), p.knownPath(n), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}, p.terminal(a.Device)}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:
-		return node.Do[caps.Ticket](t, &m.second, p.found.Inode.Home, OpenFIFO(special))
+		home, request := p.fifoRequest(n, special)
+		return node.Do[caps.Ticket](t, &m.second, home, request)
 	case p.found.Type != abi.S_IFCHR:
 	case a.Device == zerosDevice:
 		return p.ticket(n, &zeroDevice{device{p.held(n), a.Device}}, flags), nil

@@ -22,16 +22,18 @@ type HostDescription interface {
 	Close(t *node.Task, c *caps.Call) error
 }
 
-// An inherited is a regular file of a live folder that a job has been given open.
+// An inherited is a regular file of a live folder that a job has been given open, or has opened and then passed on to a program of the host's.
 //
 // Invariant: whatever belongs to the description is done by the host's, and not by a copy: reads and writes at its offset, seeks, and the
 // locks that it owns. Whatever belongs to the file goes through the folder.
 type inherited struct {
 	handle
 	file  *regular
-	keeps caps.Ticket // that open, and on this kernel
-	host  HostDescription
-	locks StreamLocks // of the description
+	keeps caps.Ticket // that open, and on this kernel. It is zero if the job has opened it, and this has taken its place
+	// lockedBefore says that the description had asked for locks by then. The folder has those, and so its later ones too.
+	lockedBefore bool
+	host         HostDescription
+	locks        StreamLocks // of the description
 }
 
 // Inherit returns a capability with these flags and this offset, for a host's description of a file that this kernel has just opened. It uses the
@@ -51,14 +53,46 @@ func Inherit(n *node.Node, file caps.Ticket, flags uint32, offset int64, host Ho
 	return root
 }
 
+// ShareWithHost is for a root description of which HostName has given a path, and whose offset the caller has. The host's has the same one.
+func ShareWithHost(d *caps.Description, host HostDescription) {
+	open := d.File().(*regular)
+	d.Wrap(&inherited{handle: handle{opened: open.opened}, file: open, host: host, lockedBefore: d.MayHaveLocks()})
+}
+
+// HostDescriptionOf returns nil unless a description is a folder's file, and the host's own.
+func HostDescriptionOf(d *caps.Description) HostDescription {
+	if f, is := d.File().(*inherited); is && !d.Cap.Derived {
+		return f.host
+	}
+	return nil
+}
+
+func (f *inherited) wraps() bool { return f.keeps.Cap == caps.Cap{} }
+
+func (f *inherited) base() *handle {
+	if f.wraps() {
+		return &f.file.handle
+	}
+	return &f.handle
+}
+
+// regularOf sees through ShareWithHost.
+func regularOf(d *caps.Description) (*regular, bool) {
+	if f, is := d.File().(*inherited); is && f.wraps() {
+		return f.file, true
+	}
+	file, is := d.File().(*regular)
+	return file, is
+}
+
 // An inheritedCall is the state of a call that takes several others, each of which may be stepped again after it has ended.
 type inheritedCall struct {
 	file, host caps.Call
 }
 
 func inheritedCallOf(c *caps.Call) *inheritedCall {
-	if c.State == nil {
-		c.State = new(inheritedCall)
+	if _, begun := c.State.(*inheritedCall); !begun { // the file alone may have begun it, before ShareWithHost
+		c.State = &inheritedCall{file: caps.Call{State: c.State}}
 	}
 	return c.State.(*inheritedCall)
 }
@@ -74,8 +108,17 @@ func (f *inherited) Write(t *node.Task, c *caps.Call, data []byte) (int, error) 
 	if c.AtRootOffset {
 		return f.host.Write(t, c, data)
 	}
-	c.Series = caps.Series{} // it is no caps.Excluder, since the host must see each chunk move the offset
 	return f.file.Write(t, c, data)
+}
+
+// EndSeries implements caps.Excluder, for writes by position.
+func (f *inherited) EndSeries(id node.Name) (node.ID, node.Notice) { return f.file.EndSeries(id) }
+
+// EndWriting implements caps.WriteEnder.
+func (f *inherited) EndWriting(n *node.Node) {
+	if f.wraps() {
+		f.file.EndWriting(n)
+	}
 }
 
 // Size implements caps.Sized.
@@ -128,8 +171,12 @@ func (f *inherited) Unlock(t *node.Task, c *caps.Call, process int32, through no
 }
 
 func (f *inherited) Close(t *node.Task, c *caps.Call) error {
-	if err := f.host.Close(t, c); err != nil {
+	call := inheritedCallOf(c)
+	if err := f.host.Close(t, &call.host); err != nil {
 		return err
+	} else if f.wraps() {
+		call.file.Flags = c.Flags
+		return f.file.Close(t, &call.file)
 	}
 	f.keeps.Drop(t.Node)
 	return nil

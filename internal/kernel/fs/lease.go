@@ -49,7 +49,7 @@ type SetLease struct {
 
 // Apply implements caps.Operation.
 func (op *SetLease) Apply(t *node.Task, d *caps.Description) (any, error) {
-	file, isRegular := d.File().(*regular)
+	file, isRegular := regularOf(d)
 	w := signallingOf(t.Node, watcherName(d.Cap))
 	switch {
 	case op.announce.Len() > 0:

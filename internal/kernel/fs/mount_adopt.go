@@ -80,7 +80,7 @@ func (r *adoptFiles) Serve(t *node.Task) (_ any, err error) {
 	for _, d := range found {
 		h := handleOf(d)
 		if id := r.mounts[h.opened.directory()]; id != 0 && h.opened.Mount == nil {
-			file, isRegular := d.File().(*regular)
+			file, isRegular := regularOf(d)
 			h.opened.Mount = &MountName{Job: r.Table.Job, Namespace: r.Table.ID, ID: id}
 			h.useMount(t.Node, false, isRegular && file.access == writing)
 		}

@@ -35,8 +35,8 @@ type LockedOutside interface {
 
 // isLockedOutside reports whether a lock of a process, or with pid 0 of the open file, goes to a LockedOutside.
 func isLockedOutside(d *caps.Description, pid int32) bool {
-	if _, isInherited := d.File().(*inherited); isInherited { // its folder has all other locks
-		return pid == 0 && !d.Cap.Derived
+	if f, isInherited := d.File().(*inherited); isInherited { // its folder has all other locks
+		return pid == 0 && !d.Cap.Derived && !f.lockedBefore
 	}
 	_, outside := d.File().(LockedOutside)
 	return outside

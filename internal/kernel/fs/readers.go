@@ -107,7 +107,7 @@ func (r Ref) readersAreCounted() bool { return r.Volume.writable() && !r.inBase(
 
 func (l *lookout) look(n *node.Node) {
 	reads := func(d *caps.Description) bool {
-		file, isRegular := d.File().(*regular)
+		file, isRegular := regularOf(d)
 		if !isRegular || file.opened.Ref != l.Origin.file() || d.Cap.PathOnly {
 			return false
 		}

@@ -38,7 +38,7 @@ type WasCreated struct{}
 
 // Apply implements caps.Operation.
 func (WasCreated) Apply(_ *node.Task, d *caps.Description) (any, error) {
-	file, ok := d.File().(*regular)
+	file, ok := regularOf(d)
 	return ok && file.created && !d.Cap.Derived, nil
 }
 

@@ -94,6 +94,7 @@ type Activity struct {
 	arrivals, departures uint64
 	held                 int  // see Hold
 	full                 bool // see NoteRoom
+	lent, wanted         bool // see Lend
 }
 
 // AwaitHeld waits while a splice or a read holds bytes of the stream. That is not long, so even a call that must not
@@ -105,12 +106,14 @@ func (a *Activity) AwaitHeld(t *node.Task, blocks bool) error {
 	case t.Interrupted() && !blocks:
 		return abi.ERESTARTNOINTR
 	}
+	a.wantHeld()
 	return a.waiters.WaitInterruptibly(t)
 }
 
 // OutwaitHeld is AwaitHeld for a call that must not fail. What it puts back then goes before what was held.
 func (a *Activity) OutwaitHeld(t *node.Task) error {
 	if a.held > 0 {
+		a.wantHeld()
 		return a.waiters.Wait(t)
 	}
 	return nil
@@ -119,12 +122,28 @@ func (a *Activity) OutwaitHeld(t *node.Task) error {
 // Hold says that so many bytes have been taken and may be put back. They still take up room, and count as unread.
 func (a *Activity) Hold(count int) { a.held = count }
 
+// Lend is Hold for one who keeps the bytes until they are Wanted.
+func (a *Activity) Lend(count int) { a.held, a.lent = count, true }
+
+// Wanted reports whether a reader waits for the bytes that are lent. It has t woken when that changes.
+func (a *Activity) Wanted(t *node.Task) bool {
+	_ = a.waiters.Wait(t)
+	return a.wanted
+}
+
+func (a *Activity) wantHeld() {
+	if a.lent && !a.wanted {
+		a.wanted = true
+		a.waiters.WakeAll()
+	}
+}
+
 // Held is that count, until Release.
 func (a *Activity) Held() int { return a.held }
 
 // Release wakes the other readers.
 func (a *Activity) Release() {
-	a.held = 0
+	a.held, a.lent, a.wanted = 0, false, false
 	a.waiters.WakeAll()
 }
 

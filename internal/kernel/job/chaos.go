@@ -18,6 +18,8 @@ func (j *job) noteChaos() {
 		outside = "it has a network, whose answers come when they do"
 	} else if j.inherited.programsRun > 0 {
 		outside = "it has started a program of the host's"
+	} else if j.inherited.fifos > 0 {
+		outside = "it has opened a FIFO of the host's"
 	} else if !j.start.Input.Regular && j.streams.stdin.taken > 0 {
 		outside = "it has read a pipe or a terminal, whose bytes come when they do: give it a file for stdin"
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // Under qemu-user a guest can start the host's programs. Here its process stays in execve, and stands for a program that the job's client
-// runs. The anchor copies between the process's descriptors and that program's pipes.
+// runs. hostdescriptors.go says what becomes of the process's descriptors.
 //
 // Invariant: each step is a hostCall. So it is sent at most once, and only to the client that has started the job, whose user has given the job
 // all its files. The host has the job's changes before the program starts or reads, and the job has the program's before it hears from it.
@@ -37,10 +37,11 @@ type RunOnHost struct {
 
 	job                *job
 	serial             uint64
+	examining          *examining
 	start, end, signal *hostCall
 	relays             []*relay
 	begun, killed      bool // its relays, and by SIGKILL
-	signals            []abi.Signal
+	signals            []SignalOnHost
 	changed            node.Queue
 }
 
@@ -49,6 +50,8 @@ type SignalOnHost struct {
 	Job    node.Name
 	PID    proc.PID
 	Signal abi.Signal
+	// Group says that it was sent to the process's whole group, which the program's children are of too.
+	Group bool
 }
 
 // Deliver implements node.Notice.
@@ -58,8 +61,8 @@ func (s SignalOnHost) Deliver(n *node.Node, _ node.ID) {
 		return
 	}
 	for _, r := range j.inherited.programs {
-		if r.PID == s.PID && !slices.Contains(r.signals, s.Signal) {
-			r.signals, r.killed = append(r.signals, s.Signal), r.killed || s.Signal == abi.SIGKILL
+		if r.PID == s.PID && !slices.Contains(r.signals, s) {
+			r.signals, r.killed = append(r.signals, s), r.killed || s.Signal == abi.SIGKILL
 			r.changed.WakeAll()
 		}
 	}
@@ -96,8 +99,15 @@ func (r *RunOnHost) begin(n *node.Node) {
 	in := &r.job.inherited
 	in.programsRun++
 	r.serial, in.programs = in.programsRun, append(in.programs, r)
+	r.examining = &examining{run: r}
+	n.Spawn(r.examining)
+}
+
+func (r *RunOnHost) launch(n *node.Node) {
 	for i, d := range r.Descriptors {
-		if given, is := r.describe(n, i); is {
+		answer, _ := r.examining.round.Answer(i) // one that has been revoked is of no use
+		found, _ := answer.(finding)
+		if given, is := r.describe(d, found); is {
 			given.Number = d.Number
 			r.Program.Descriptors = append(r.Program.Descriptors, given)
 		}
@@ -105,64 +115,18 @@ func (r *RunOnHost) begin(n *node.Node) {
 	r.start = r.call(n, message.DescriptorCall{Kind: message.StartCall, Start: &r.Program})
 }
 
-// describe reports false for a descriptor that the program is not to have.
-func (r *RunOnHost) describe(n *node.Node, i int) (message.HostDescriptor, bool) {
-	s, d := r.job.streams, r.Descriptors[i]
-	c := d.Ticket.Cap
-	reads, writes := c.Rights.Has(caps.MayRead), c.Rights.Has(caps.MayWrite)
-	if reads && writes { // a pipe has one direction
-		reads, writes = d.Number == 0, d.Number == 1 || d.Number == 2
-	}
-	// A relay must read ahead. What the client has itself is given as it is, so that nothing is taken from the host's other readers.
-	if found, _ := caps.Find(n, c); found != nil {
-		switch file := found.File().(type) {
-		case *inheritedPipe:
-			return message.HostDescriptor{Kind: message.CopyOfClients, Of: file.descriptor}, true
-		case *input:
-			if file.received == 0 {
-				return message.HostDescriptor{Kind: message.CopyOfClients, Of: 0}, true
-			}
-		}
-	}
-	switch {
-	case reads && s.keyboard != nil && c == s.outputs[0]: // the keys are for whoever comes next
-		return message.HostDescriptor{Kind: message.ReadsNothing}, true
-	case !reads && !writes:
-		return message.HostDescriptor{}, false
-	}
-	kind := message.WritesPipe
-	if reads {
-		kind = message.ReadsPipe
-	}
-	for _, lower := range r.relays {
-		if lower.ticket.Cap == c && lower.kind == kind {
-			return message.HostDescriptor{Kind: message.CopyOfLower, Of: lower.number}, true
-		}
-	}
-	r.relays = append(r.relays, &relay{run: r, number: d.Number, kind: kind, ticket: d.Ticket})
-	return message.HostDescriptor{Kind: kind}, true
-}
-
 func (r *RunOnHost) call(n *node.Node, request message.DescriptorCall) *hostCall {
 	request.Program = r.serial
-	h := &hostCall{job: r.job, request: request}
-	n.Spawn(h)
-	return h
-}
-
-// await returns ErrWait, or else the call's errno or nil.
-func (h *hostCall) await(t *node.Task) error {
-	switch {
-	case !h.done:
-		return h.waiters.Wait(t)
-	case h.result.Errno != 0:
-		return h.result.Errno
-	}
-	return nil
+	return r.job.callHost(n, request)
 }
 
 func (r *RunOnHost) step(t *node.Task) (abi.WaitStatus, error) {
 	n := t.Node
+	if !r.examining.done {
+		return 0, node.ErrWait
+	} else if r.start == nil {
+		r.launch(n)
+	}
 	if err := r.start.await(t); err != nil {
 		return 0, err
 	}
@@ -178,19 +142,17 @@ func (r *RunOnHost) step(t *node.Task) (abi.WaitStatus, error) {
 		if r.signal = nil; len(r.signals) == 0 {
 			break
 		}
-		r.signal, r.signals = r.call(n, message.DescriptorCall{Kind: message.SignalCall, Size: int64(r.signals[0])}), r.signals[1:]
+		r.signal, r.signals = r.call(n, message.DescriptorCall{Kind: message.SignalCall, Size: int64(r.signals[0].Signal), Group: r.signals[0].Group}), r.signals[1:]
 	}
 	err := r.end.await(t)
 	if err == node.ErrWait {
 		return 0, err
 	}
-	// What it has not read is put back, and what it has written is passed on, before its parent hears of its end. The rest is from processes that it has left.
+	// Its inputs are let go, and what it has written is passed on, before its parent hears of its end. The rest is for processes that it has left.
 	waits := false
 	for _, relay := range r.relays {
-		if relay.kind == message.ReadsPipe && relay.closing == nil {
-			relay.task.Interrupt()
-		}
-		waits = waits || relay.task.Busy() && (relay.kind == message.ReadsPipe || !r.killed && relay.copied < r.end.result.Written[relay.number])
+		deserted := slices.Contains(r.end.result.Deserted, relay.number)
+		waits = waits || relay.task.Busy() && (deserted || !r.killed && relay.copied < r.end.result.Written[relay.number])
 	}
 	if waits {
 		return 0, node.ErrWait
@@ -213,35 +175,30 @@ type relay struct {
 	ticket caps.Ticket
 	task   *node.Task
 
-	ask  node.Ask
+	ask node.Ask
+	// call is the read of the program's output, or else the wait until its input has no reader.
 	call *hostCall
 	// data has been read, and not yet written.
 	data   []byte
 	copied int64
-	// lost says that the file has refused what the program took for written.
+	// lost says that the file has refused what the program took for written, or failed where the program saw its end.
 	lost bool
-	// sized says that the file has an offset. retry is when to go back to one that does not block, and was not ready.
-	sized bool
+	// retry is when to go back to a file that does not block and was not ready, or whose bytes another reader has wanted.
 	retry int64
-	// closing is set once the copying is over, and unread when the program is too.
-	closing, unread *hostCall
+	// restraint is the pause after such a loan, and 0 while the program takes what it is lent.
+	restraint int64
 }
 
 func (r *relay) Serve(t *node.Task) (any, error) {
 	defer r.run.changed.WakeAll()
-	if r.closing == nil {
-		move := r.copyOut
-		if r.kind == message.ReadsPipe {
-			move = r.copyIn
-		}
-		if move(t) == node.ErrWait {
-			return nil, node.ErrWait
-		}
-		r.closing, r.ask = r.callHost(t, message.DescriptorCall{Kind: message.CloseCall}), node.Ask{}
+	move := r.copyOut
+	if r.kind == message.ReadsPipe {
+		move = r.lendIn
 	}
-	if r.kind == message.ReadsPipe && r.putBack(t) == node.ErrWait {
+	if move(t) == node.ErrWait {
 		return nil, node.ErrWait
 	}
+	r.callHost(t, message.DescriptorCall{Kind: message.CloseCall})
 	caps.Discard(t.Node, []caps.Ticket{r.ticket})
 	r.run.job.inherited.relays--
 	return nil, nil
@@ -289,59 +246,42 @@ func (r *relay) copyOut(t *node.Task) error {
 	return t.WakeAt(r.retry)
 }
 
-// copyIn returns ErrWait until the file or the program has ended. What is left in data then is unread.
-func (r *relay) copyIn(t *node.Task) error {
-	for {
-		if r.call != nil {
-			err := r.call.await(t)
-			if err == node.ErrWait {
-				return err
-			}
-			if r.data, r.call = r.data[min(max(r.call.result.Count, 0), len(r.data)):], nil; len(r.data) > 0 {
-				return err
-			}
-		}
-		if !r.ask.Begun() && t.Interrupted() {
-			return nil
-		} else if t.Node.Now() < r.retry {
+// lendIn returns ErrWait until the file has ended, or no process of the host's has the pipe.
+//
+// A program that does not read holds the other readers up for a round trip with each loan. So it is lent less, and less often.
+func (r *relay) lendIn(t *node.Task) error {
+	const leastRestraint, mostRestraint = node.Millisecond, 50 * node.Millisecond
+	if r.call == nil {
+		r.call = r.callHost(t, message.DescriptorCall{Kind: message.PollCall})
+	}
+	if r.call.await(t) != node.ErrWait && !t.Interrupted() {
+		t.Interrupt()
+	}
+	for r.ask.Begun() || !t.Interrupted() {
+		if t.Node.Now() < r.retry {
 			return t.WakeAt(r.retry)
 		}
-		read, err := caps.DoCap[caps.Data](t, &r.ask, r.ticket.Cap, &caps.Read{Size: message.PipeCapacity, Caller: caps.Caller{Credentials: r.run.By}})
+		op := &lend{To: offer{Job: r.run.Job, Program: r.run.serial, Number: r.number}, Size: message.PipeCapacity, By: r.run.By}
+		if r.restraint > 0 {
+			op.Size = abi.PIPE_BUF
+		}
+		made, err := caps.DoCap[loan](t, &r.ask, r.ticket.Cap, op)
 		if err == node.ErrWait {
 			return err
 		}
-		if r.ask = (node.Ask{}); (err == abi.EAGAIN || err == abi.ERESTARTNOINTR) && !t.Interrupted() {
-			return r.pause(t)
-		} else if err != nil || len(read.Bytes) == 0 {
+		switch r.ask = (node.Ask{}); {
+		case made.Taken > 0:
+			r.restraint = 0
+		case made.Lent > 0 && err == nil, err == abi.EAGAIN, err == abi.ERESTARTNOINTR:
+			r.restraint = min(max(2*r.restraint, leastRestraint), mostRestraint)
+			r.retry = t.Node.Now() + r.restraint
+		default:
+			if err == abi.EIO {
+				r.lost = true
+				r.run.job.notes.addOnce("the input of the host's %s on its descriptor %d is cut short: %v", r.run.Program.Path, r.number, err)
+			}
 			return err
 		}
-		r.data, r.sized = slices.Clone(read.Bytes), read.Sized
-		r.call = r.callHost(t, message.DescriptorCall{Kind: message.WriteCall, Bytes: slices.Clone(r.data)})
 	}
-}
-
-// putBack leaves the file as if nothing had been read from it but what the program has read.
-func (r *relay) putBack(t *node.Task) error {
-	if r.unread == nil {
-		if r.closing.await(t) == node.ErrWait || r.run.end.await(t) == node.ErrWait {
-			return node.ErrWait
-		}
-		r.unread = r.callHost(t, message.DescriptorCall{Kind: message.ReadCall})
-	}
-	if r.unread.await(t) == node.ErrWait {
-		return node.ErrWait
-	}
-	unread := slices.Concat(r.unread.result.Bytes, r.data)
-	if len(unread) == 0 {
-		return nil
-	}
-	var op caps.Operation = caps.PutBack{Bytes: unread}
-	if r.sized {
-		op = &caps.Seek{Offset: -int64(len(unread)), Whence: abi.SEEK_CUR}
-	}
-	if !r.ask.Begun() {
-		t.Resume()
-	}
-	_, err := caps.DoCap[any](t, &r.ask, r.ticket.Cap, op)
-	return err
+	return nil
 }

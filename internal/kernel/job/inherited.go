@@ -26,6 +26,8 @@ type inheritance struct {
 	// programs are the host's that run for the job now.
 	programs    []*RunOnHost
 	programsRun uint64
+	// opened counts the OpenCalls, and fifos those of FIFOs.
+	opened, fifos int
 	// relays counts theirs, which may outlast them.
 	relays int
 }
@@ -112,13 +114,14 @@ type hostCall struct {
 	job     *job
 	request message.DescriptorCall
 
-	output           outputWait
-	show, check      node.Round
-	sent, withdrawn  bool
-	result           *message.DescriptorResult
-	done             bool
-	changed, waiters node.Queue
-	grace            grace // the caller's
+	output                  outputWait
+	show, check             node.Round
+	sent, withdrawn         bool
+	cancelled, toldOfCancel bool
+	result                  *message.DescriptorResult
+	done                    bool
+	changed, waiters        node.Queue
+	grace                   grace // the caller's
 }
 
 func (h *hostCall) Serve(t *node.Task) (any, error) {
@@ -130,9 +133,43 @@ func (h *hostCall) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
+// followsOutput is FollowsOutput. A relay keeps a program's output in order with the job's, but one that is a file it writes itself.
+func (h *hostCall) followsOutput() bool {
+	kind, s := h.request.Kind, h.job.streams
+	return kind.FollowsOutput() && (h.request.Program == 0 || kind == message.StartCall || s.stdout.file != nil || s.stderr.file != nil)
+}
+
+// callHost begins a call. Its result comes by await.
+func (j *job) callHost(n *node.Node, request message.DescriptorCall) *hostCall {
+	h := &hostCall{job: j, request: request}
+	n.Spawn(h)
+	return h
+}
+
+// await returns ErrWait, or else the call's errno or nil.
+func (h *hostCall) await(t *node.Task) error {
+	switch {
+	case !h.done:
+		return h.waiters.Wait(t)
+	case h.result.Errno != 0:
+		return h.result.Errno
+	}
+	return nil
+}
+
+// awaitOrCancel is await for a call that may wait on the host for ever. Once t is interrupted, the client answers with what has happened so far.
+func (h *hostCall) awaitOrCancel(t *node.Task) error {
+	if t.Interrupted() && !h.cancelled {
+		h.cancelled = true
+		h.changed.WakeAll()
+	}
+	t.Awaits(node.AwaitsEvent)
+	return h.await(t)
+}
+
 func (h *hostCall) step(t *node.Task) error {
 	j, in := h.job, &h.job.inherited
-	if !h.sent && !h.withdrawn && h.request.Kind.FollowsOutput() && (h.request.Program == 0 || h.request.Kind == message.StartCall) {
+	if !h.sent && !h.withdrawn && h.followsOutput() {
 		if err := h.output.step(t, j); err != nil {
 			return err
 		}
@@ -154,6 +191,10 @@ func (h *hostCall) step(t *node.Task) error {
 			h.request.Serial, h.sent, in.calls = in.lastCall, true, append(in.calls, h)
 			t.Node.TellClient(j.starter, h.request)
 		}
+		if h.cancelled && !h.toldOfCancel {
+			h.toldOfCancel = true
+			t.Node.TellClient(j.starter, message.DescriptorCall{Serial: h.request.Serial, Kind: message.CancelCall})
+		}
 		_ = h.changed.Wait(t)
 		return j.changed.Wait(t)
 	}
@@ -167,6 +208,8 @@ func (h *hostCall) step(t *node.Task) error {
 type hostDescription struct {
 	hostFlags
 	locked bool // by the job, at some time
+	// far names the job in the place of that pointer, for a file that may be kept on another kernel than the anchor: see hostopen.go.
+	far node.Name
 }
 
 func newHostDescription(j *job, number int) hostDescription {
@@ -175,11 +218,11 @@ func newHostDescription(j *job, number int) hostDescription {
 
 // call makes the call once, however often it is stepped. Once that has been sent it cannot begin again, so a signal waits for the client.
 func (d *hostDescription) call(t *node.Task, c *caps.Call, request message.DescriptorCall) (*message.DescriptorResult, error) {
-	if c.State == nil {
+	if d.job == nil {
+		return d.callFromAfar(t, c, request)
+	} else if c.State == nil {
 		request.Descriptor, request.Bytes = d.descriptor, slices.Clone(request.Bytes)
-		h := &hostCall{job: d.job, request: request}
-		c.State = h
-		t.Node.Spawn(h)
+		c.State = d.job.callHost(t.Node, request)
 	}
 	h := c.State.(*hostCall)
 	switch {
@@ -248,14 +291,21 @@ func (d *hostDescription) LockOutside(t *node.Task, c *caps.Call, l fs.OutsideLo
 	return r.Obstacle, err
 }
 
-// Close lets the description's locks go, if no program of the host's has it too.
+// Close lets the description's locks go, if no program of the host's has it too. One that the job has opened is closed there before this
+// returns: a program may have locked it, a FIFO must lose its end, and a file that is open for writing cannot be run.
 func (d *hostDescription) Close(t *node.Task, c *caps.Call) error {
-	if c.State == nil && d.job.stage == running {
-		h := &hostCall{job: d.job, request: message.DescriptorCall{Descriptor: d.descriptor, Kind: message.CloseCall}}
-		c.State = h
-		t.Node.Spawn(h)
+	request, opened := message.DescriptorCall{Descriptor: d.descriptor, Kind: message.CloseCall}, d.descriptor >= message.FirstOpened
+	if d.job == nil {
+		if _, err := d.callFromAfar(t, c, request); err == node.ErrWait {
+			return err
+		}
+		return nil
 	}
-	if h, asked := c.State.(*hostCall); asked && d.locked && !h.done {
+	if c.State == nil && (d.job.stage == running || opened && d.job.stage == draining) {
+		c.State = d.job.callHost(t.Node, request)
+	}
+	if h, asked := c.State.(*hostCall); asked && (d.locked || opened && !d.job.isHurried()) && !h.done {
+		_ = d.job.changed.Wait(t)
 		return h.waiters.Wait(t)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -13,7 +14,7 @@ import (
 
 func init() { codec.Register((*inheritedPipe)(nil), (*pipeCall)(nil), (*pipeWatch)(nil)) }
 
-// An inheritedPipe is a descriptor of the host's that has no name: a pipe, or whatever else can be read and written as one.
+// An inheritedPipe is a descriptor of the host's that is no regular file: a pipe, a FIFO, or whatever else can be read and written as one.
 //
 // Invariant: the chip holds none of its bytes. Each read and write is made on the host, where it does not wait, so a call that is
 // interrupted has taken nothing. Only its readiness is a copy, which follows another program's read or write late.
@@ -32,12 +33,18 @@ const (
 )
 
 func openInheritedPipe(n *node.Node, j *job, d message.Descriptor) caps.Ticket {
+	stat := j.streams.stderr.stat
+	stat.Mode, stat.Dev, stat.Ino = abi.S_IFIFO|0o600, fs.HostDevice(d.Pipe.Device), d.Pipe.Inode
+	return openHostsPipe(n, j, d, stat)
+}
+
+// openHostsPipe takes a Descriptor with a Path for a FIFO's.
+func openHostsPipe(n *node.Node, j *job, d message.Descriptor, stat abi.Stat) caps.Ticket {
 	host := newHostDescription(j, d.Number)
-	p := &inheritedPipe{stream: stream{stat: j.streams.stderr.stat, hostFlags: host.hostFlags}, host: host}
-	p.stat.Mode, p.stat.Dev, p.stat.Ino = abi.S_IFIFO|0o600, fs.HostDevice(d.Pipe.Device), d.Pipe.Inode
+	p := &inheritedPipe{stream: stream{stat: stat, hostFlags: host.hostFlags}, host: host}
 	p.readable, j.inherited.pipes = d.Flags&abi.O_ACCMODE != abi.O_WRONLY, append(j.inherited.pipes, p)
 	p.note(n, d.Pipe.Events)
-	return caps.NewRoot(n, p, d.Flags&(abi.O_ACCMODE|abi.O_NONBLOCK), p.path())
+	return caps.NewRoot(n, p, d.Flags&(abi.O_ACCMODE|abi.O_NONBLOCK), cmp.Or(d.Path, p.path()))
 }
 
 // A pipeCall is a read or a write. It waits between two tries.
@@ -114,7 +121,11 @@ func (p *inheritedPipe) Poll(t *node.Task) caps.Readiness {
 	return p.activity.Report(t, p.events)
 }
 
-func (p *inheritedPipe) Close(t *node.Task, c *caps.Call) error { return p.host.Close(t, c) }
+func (p *inheritedPipe) Close(t *node.Task, c *caps.Call) error {
+	in := &p.host.job.inherited
+	in.pipes = slices.DeleteFunc(in.pipes, func(other *inheritedPipe) bool { return other == p })
+	return p.host.Close(t, c)
+}
 
 type pipeWatch struct {
 	pipe   *inheritedPipe

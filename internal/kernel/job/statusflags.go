@@ -17,14 +17,21 @@ type hostFlags struct {
 
 // FlagsChanged implements caps.FlagsShared.
 func (h *hostFlags) FlagsChanged(n *node.Node, before, after uint32) {
+	if h.noteFlags(before, after) {
+		h.tellFlags(n)
+	}
+}
+
+// noteFlags reports whether there is anything to tell.
+func (h *hostFlags) noteFlags(before, after uint32) bool {
 	if (before^after)&message.SharedFlags == 0 {
-		return
+		return false
 	}
 	if h.latest == nil {
 		h.latest = &message.StatusFlags{Descriptor: h.descriptor, First: before}
 	}
 	h.latest.Now = after
-	h.tellFlags(n)
+	return true
 }
 
 func (h *hostFlags) tellFlags(n *node.Node) {

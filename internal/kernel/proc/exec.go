@@ -215,7 +215,7 @@ func (e *Exec) commit(t *Thread) {
 	t.Vectors, t.Gauge.Surcharge, t.Gauge.Work = nil, 0, 0
 	t.VectorControl, t.Rseq = t.VectorControl.afterExec(), Rseq{}
 	if e.loaded.onHost {
-		t.Mask = ^unblockable
+		t.Mask, p.sentToGroup = ^unblockable, p.sentToGroup&abi.SIGKILL.Set()
 	}
 	t.Profiler.exec(e.loaded.exe)
 	t.Stride.exec(e.loaded.exe, t.Ticks)

@@ -207,6 +207,9 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 	if w.permitted && p.attributes.Group == w.Group {
 		w.stopped = p.groupState.Stopped
 		info := w.By.spares(w.Info, p.attributes)
+		if info.Signal != 0 {
+			p.sentToGroup |= info.Signal.Set()
+		}
 		p.signal(info)
 		p.awaitEffect(t, &w.round, info.Signal)
 		if p.forks > 0 && w.Info.Signal != 0 && len(p.missed) < mostMissed {
@@ -227,6 +230,13 @@ func (w *walk) answer() (any, error) {
 		return false, anyPermitted(&w.round)
 	}
 	return w.stopped || anyTrue(&w.round), nil
+}
+
+// ForItsGroup reports, once, whether a signal that the process has got was sent to its whole group.
+func (p *Process) ForItsGroup(signal abi.Signal) bool {
+	was := p.sentToGroup.Has(signal)
+	p.sentToGroup &^= signal.Set()
+	return was
 }
 
 // FindSession answers with the session of the process group that has an ID, or else of the process that has it.

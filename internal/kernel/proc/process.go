@@ -142,10 +142,12 @@ type homeState struct {
 	reports        []PID // children with something to tell
 	rooted         bool  // listed by its group
 	lastWalk       node.Name
-	timers         []*Timer
-	lastTimer      int
-	started        int64
-	lastFork       int64
+	// sentToGroup are the signals that have come to its whole group since its exec, and of which ForItsGroup has yet to tell.
+	sentToGroup abi.SigSet
+	timers      []*Timer
+	lastTimer   int
+	started     int64
+	lastFork    int64
 	// ownCost is this kernel's count of its CPU time, which a member keeps too: see cputime.go.
 	ownCost Cost
 	// childCost is the CPU time of the children that it has waited for.

@@ -34,14 +34,14 @@ func (h *hostExec) step(c *Call) error {
 			return waits
 		} else if info == nil {
 			break
-		} else if p.PeekAttributes().Action(info.Signal).Handler != abi.SIG_IGN {
-			c.Node.Tell(p.Job.Home, job.SignalOnHost{Job: p.Job, PID: p.PID, Signal: info.Signal})
+		} else if group := p.ForItsGroup(info.Signal); p.PeekAttributes().Action(info.Signal).Handler != abi.SIG_IGN {
+			c.Node.Tell(p.Job.Home, job.SignalOnHost{Job: p.Job, PID: p.PID, Signal: info.Signal, Group: group})
 		}
 	}
 	if err == node.ErrWait {
 		if p.Dying() && !h.killed {
 			h.killed = true
-			c.Node.Tell(p.Job.Home, job.SignalOnHost{Job: p.Job, PID: p.PID, Signal: abi.SIGKILL})
+			c.Node.Tell(p.Job.Home, job.SignalOnHost{Job: p.Job, PID: p.PID, Signal: abi.SIGKILL, Group: p.ForItsGroup(abi.SIGKILL)})
 		}
 		return t.AwaitSignal()
 	}
@@ -66,7 +66,8 @@ func (h *hostExec) prepare(c *Call) error {
 		if err == node.ErrWait {
 			return err
 		}
-		program := message.HostProgram{Path: a.Exe, Dir: dir, Args: a.Command.Argv, Env: a.Command.Env, Umask: a.FS.Umask, NoNewPrivileges: c.Thread.NoNewPrivileges}
+		program := message.HostProgram{Path: a.Exe, Dir: dir, Args: a.Command.Argv, Env: a.Command.Env, Umask: a.FS.Umask}
+		program.NoNewPrivileges, program.MostFileSize = c.Thread.NoNewPrivileges, limit.Bytes()
 		h.request = &job.RunOnHost{Job: p.Job, PID: p.PID, Program: program, By: c.Thread.Credentials, Limit: limit}
 	}
 	for ; h.next < min(p.Files.Span(), message.MostHostDescriptor+1); h.next, h.ask = h.next+1, (node.Ask{}) {

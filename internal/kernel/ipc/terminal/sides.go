@@ -1,6 +1,8 @@
 package terminal
 
 import (
+	"slices"
+
 	"fmt"
 
 	"rookery/internal/abi"
@@ -114,6 +116,8 @@ func (s *slave) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	tty, p := s.tty, progressOf(c)
 	if err := tty.admit(t, &p.signals, c.Caller, abi.SIGTTIN); err != nil || tty.hungUp {
 		return nil, err
+	} else if err := tty.activity.AwaitHeld(t, !c.Nonblocking()); err != nil {
+		return nil, err
 	}
 	if tty.local(abi.ICANON) {
 		if len(tty.lines) == 0 {
@@ -128,6 +132,21 @@ func (s *slave) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	}
 	tty.activity.Departed()
 	return tty.input.Take(t.Node, size), nil
+}
+
+// Typed returns the input, for those who lend it. A slave is no ipc.Source itself, since a splice knows nothing of job control.
+func (s *slave) Typed() ipc.Source { return typed{s.tty} }
+
+type typed struct{ tty *terminal }
+
+func (in typed) Activity() *ipc.Activity { return &in.tty.activity }
+func (in typed) MadeRoom(*node.Node)     {}
+
+func (in typed) Rewind(n *node.Node, data []byte) {
+	if in.tty.input.PutFirst(n, data); in.tty.local(abi.ICANON) {
+		in.tty.lines = slices.Insert(in.tty.lines, 0, len(data))
+	}
+	in.tty.activity.Arrived()
 }
 
 // awaitRaw returns nil when VMIN and VTIME let a read take what there is, be it nothing.
@@ -194,14 +213,16 @@ func (s *slave) Inode() *abi.Stat { return &s.tty.stat }
 // Terminal is as for a master.
 func (*slave) Terminal() {}
 
-func (s *slave) Unread() (int, error) { return s.tty.input.Len(), refuseUnless(!s.tty.hungUp, abi.EIO) }
+func (s *slave) Unread() (int, error) {
+	return s.tty.input.Len() + s.tty.activity.Held(), refuseUnless(!s.tty.hungUp, abi.EIO)
+}
 
 func (s *slave) Poll(t *node.Task) caps.Readiness {
 	tty, least := s.tty, 1
 	if keys := &tty.modes.Keys; !tty.local(abi.ICANON) && keys[abi.VTIME] == 0 {
 		least = max(least, int(keys[abi.VMIN]))
 	}
-	return tty.activity.Report(t, ipc.If(len(tty.lines) > 0 || tty.input.Len() >= least, abi.POLLIN)|
+	return tty.activity.Report(t, ipc.If(len(tty.lines) > 0 || tty.input.Len()+tty.activity.Held() >= least, abi.POLLIN)|
 		ipc.If(tty.writable(), abi.POLLOUT)|ipc.If(tty.hungUp, abi.POLLIN|abi.POLLOUT|abi.POLLERR|abi.POLLHUP))
 }
 

@@ -75,10 +75,13 @@ type DescriptorCall struct {
 	// Appends is the job's O_APPEND, for a write.
 	Appends bool
 	Lock    FileLock
-	// Program, unless it is 0, numbers a HostProgram, of which Descriptor is a pipe. A read or write of that waits. Once a pipe that the
-	// program reads is closed, a ReadCall gives what it has left there.
+	// Program, unless it is 0, numbers a HostProgram, of which Descriptor is a pipe. A read of that waits. A write lends the Bytes: it
+	// waits until some have been read, takes the rest back, and gives the Count of the former. A PollCall waits until the pipe has no reader.
 	Program uint64
 	Start   *HostProgram
+	Open    *HostOpen
+	// Group says that a signal is for the Program's children too.
+	Group bool
 }
 
 // CallKind says what a DescriptorCall does.
@@ -97,11 +100,13 @@ const (
 	StartCall    // of a Program
 	SignalCall   // to it, of the signal Size
 	WaitCall     // for its end. The Count is its wait status
+	OpenCall     // of a new Descriptor. That of a FIFO may wait, and fails with EINTR if it is cancelled
+	CancelCall   // of the wait of the call with this Serial. It has no answer of its own
 )
 
 // FollowsOutput reports whether another program could take the call for a sign that the job's earlier output has been written.
 func (k CallKind) FollowsOutput() bool {
-	return k == WriteCall || k == LockCall || k == CloseCall || k == StartCall
+	return k == WriteCall || k == LockCall || k == CloseCall || k == StartCall || k == OpenCall
 }
 
 // A DescriptorResult answers the DescriptorCall with its Serial.
@@ -120,4 +125,6 @@ type DescriptorResult struct {
 	Events uint32
 	// Written is how many bytes a Program had put into each of its pipes when it ended.
 	Written map[int]int64
+	// Deserted are the pipes for its input that no process had any more by then.
+	Deserted []int
 }

@@ -8,7 +8,9 @@ type HostProgram struct {
 	Umask     uint32
 	// NoNewPrivileges is that of prctl.
 	NoNewPrivileges bool
-	Descriptors     []HostDescriptor
+	// MostFileSize is math.MaxInt64 if there is no limit.
+	MostFileSize int64
+	Descriptors  []HostDescriptor
 }
 
 // A HostDescriptor is one that a HostProgram begins with.
@@ -16,6 +18,16 @@ type HostDescriptor struct {
 	Number int
 	Kind   HostDescriptorKind
 	Of     int
+	Open   *HostOpen // for OpensPath
+}
+
+// A HostOpen has the client open a file that the job has open, or is opening. It makes none, and follows no link at the end of the path.
+type HostOpen struct {
+	Path  string
+	Flags uint32
+	// Type, unless it is 0, is what the file must be. Offset is for a regular one.
+	Type   uint32
+	Offset int64
 }
 
 // HostDescriptorKind says what that is.
@@ -26,7 +38,8 @@ const (
 	ReadsPipe HostDescriptorKind = iota
 	WritesPipe
 	ReadsNothing
-	// CopyOfLower is another number for the program's descriptor Of, and CopyOfClients is the client's descriptor Of.
+	OpensPath
+	// CopyOfLower is another number for the program's descriptor Of, and CopyOfClients is the client's stream or Descriptor Of.
 	CopyOfLower
 	CopyOfClients
 )
@@ -36,4 +49,6 @@ const (
 	PipeCapacity = 64 << 10
 	// MostHostDescriptor is the highest that a HostProgram is given.
 	MostHostDescriptor = 1023
+	// FirstOpened is above the number of any Descriptor. Those from there on are made by OpenCalls.
+	FirstOpened = 1 << 31
 )

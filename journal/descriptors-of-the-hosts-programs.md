@@ -1,0 +1,41 @@
+# The descriptors of the host's programs
+
+A program of the host's got a pipe for nearly every descriptor, and a relay read ahead into it and put the rest back at the end ([harnesses.md](harnesses.md)).
+Five bugs came of that: va1, va2, va7, pa2 and ya15. The missing rule: **the program gets the host's own description wherever the host has the file, and of any other, bytes are only lent.**
+
+## Files
+| option | verdict |
+|---|---|
+| Open it on the host, and hand the offset back at the end | `{ a & b & echo; } >log` would overwrite itself, and a lock would end with the program. Not built |
+| Relay by position | No seek and no lock. It is kept for files that the host lacks |
+| **Open it on the host, and make the guest's description that one** | Chosen (`job/hostdescriptors.go`). It is then what an inherited file already was |
+
+The description is not given back when the program ends. Nothing tells whether a child of the program still has it, or has left a lock on it.
+
+## Pipes
+| option | verdict |
+|---|---|
+| Offer bytes once the program waits for them | Linux tells that only to a tracer or by FUSE, and a `poll` would never see any |
+| Copy without taking, and take later what has left | A guest that reads meanwhile gets the same bytes |
+| **Lend them, and end the loan when another reader comes** | Chosen (`job/hostloan.go`). It is the hold of a splice, which that reader cuts short |
+
+The client empties the host's pipe with one `read`, so each byte goes to one side. It keeps no reading end, and so learns when the last process has closed that.
+Linux tells nobody that a pipe has been read, so the client looks, after 50 µs at first and every 10 ms at most. A program that lets a loan lapse unread is lent 4 KiB at a time, up to 50 ms apart. Those times decide no result.
+
+## Costs
+One run each, on a host whose load was three times its cores, so only the large ratios mean anything.
+
+| | before | after |
+|---|--:|--:|
+| 200 starts | 3.3 s | 1.6 s |
+| 200 starts, each with two files | 6.6 s | 5.5 s |
+| 100 MB from a guest's pipe | 19.6 s | 11.8 s |
+| 100 MB from a file to a file | 21.3 s | 0.8 s |
+| 500 lines that the guest writes to a file after a program has had it | 0.2 s | 2.9 s |
+| the same to a file that the command has inherited | 3.2 s | 1.9 s |
+| 500 round trips between two guests through FIFOs | 0.2 s | 16.6 s |
+
+## Left
+- A lock that the guest held before the description was shared is the folder server's. It cannot move to the client without a moment in which another could take it. So it stays, and the program's own request waits.
+- A file of the chip's, as in `/dev/shm`, is still a pipe to the program.
+- The loan has no model in `spec/`.
