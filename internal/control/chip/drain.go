@@ -7,48 +7,21 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
+	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/controller"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/wait"
 )
 
-// While a chip drains, new jobs wait in their clients, which outlast the chip itself. Whoever drains it holds a lock on one byte
-// of each host's state folder, and whoever is starting a job holds one on another. Each takes its own and then looks for the other's.
-// Both end with their processes, so nothing is left to undo. Every later release must keep to this, since their upgrades take part.
+// While a chip drains, new jobs wait in their clients, which outlast the chip itself. Whoever drains it holds the DrainLock
+// of each host's state folder, and whoever is starting a job holds the DoorLock. Each takes its own and then looks for the other's.
+// Every later release must keep to this, since their upgrades take part.
 //
 // Invariant: once a drain has seen nobody at the door, each job that was let in has started or never will.
-
-// The bytes that are locked.
-const (
-	drainByte = iota
-	doorByte
-	turnByte // roll.go
-)
-
-// A stateLock is shared by all who take it.
-type stateLock struct{ *os.File }
-
-func lockState(state string, at int64) (stateLock, error) {
-	dir, err := os.Open(state)
-	if err != nil {
-		return stateLock{}, err
-	}
-	if err := unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: at, Len: 1}); err != nil {
-		return stateLock{}, errors.Join(&os.PathError{Op: "lock", Path: state, Err: err}, dir.Close())
-	}
-	return stateLock{dir}, nil
-}
-
-func (l stateLock) seesOtherAt(at int64) bool {
-	probe := unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: 1}
-	return unix.FcntlFlock(l.Fd(), unix.F_OFD_GETLK, &probe) == nil && probe.Type != unix.F_UNLCK
-}
 
 // ErrDraining says that a new job must wait.
 var ErrDraining = errors.New("the chip is being drained")
@@ -61,11 +34,11 @@ type Door = io.Closer
 
 // Enter returns a Door into the chip of a state folder, or ErrDraining. It needs no chip there, since that may be being replaced.
 func Enter(state string) (Door, error) {
-	door, err := lockState(state, doorByte)
+	door, err := statedir.DoorLock.ShareIfThere(state)
 	if err != nil {
-		return io.NopCloser(nil), nil // nobody can drain such a folder either, and the caller finds what is wrong with it
+		return io.NopCloser(nil), nil // nobody drains such a folder either, and the caller finds what is wrong with it
 	}
-	if door.seesOtherAt(drainByte) || hostfile.Exists(state+"/"+RestartMark) {
+	if door.SeesOther(statedir.DrainLock) || hostfile.Exists(state+"/"+RestartMark) {
 		door.Close()
 		return nil, ErrDraining
 	}
@@ -102,24 +75,36 @@ func (c *Chip) EnterFromOutside(ctx context.Context) (Door, error) {
 }
 
 // A Drain has new jobs wait on one host, until it is closed.
-type Drain struct{ stateLock }
+type Drain struct{ statedir.Held }
 
 // DrainHere begins one, in a state folder of this machine.
 func DrainHere(state string) (Drain, error) {
-	lock, err := lockState(state, drainByte)
+	lock, err := statedir.DrainLock.Share(state)
 	return Drain{lock}, err
 }
 
 // AwaitStarts returns when the jobs that were let in before have started.
 func (d Drain) AwaitStarts(ctx context.Context) error {
-	return wait.Until(ctx, func() bool { return !d.seesOtherAt(doorByte) })
+	return wait.Until(ctx, func() bool { return !d.SeesOther(statedir.DoorLock) })
+}
+
+// drainForAll is DrainHere for one who drains every host. The host tells of that in its greeting.
+func (c *Chip) drainForAll() (Drain, error) {
+	own, err := DrainHere(c.State)
+	if err != nil {
+		return own, err
+	}
+	if err := own.ShareAlso(statedir.DrainerLock); err != nil {
+		return own, errors.Join(err, own.Close())
+	}
+	return own, nil
 }
 
 // Drain has new jobs wait on every host until ctx is done. It returns when those that were let in before have started,
-// on all hosts that answer. It goes on calling the others.
+// on all hosts that answer. It goes on calling the others, and those that are added.
 func (c *Chip) Drain(ctx context.Context) error {
 	if !c.IsOutside() {
-		own, err := DrainHere(c.State)
+		own, err := c.drainForAll()
 		if err != nil {
 			return err
 		}
@@ -128,16 +113,47 @@ func (c *Chip) Drain(ctx context.Context) error {
 			return err
 		}
 	}
-	var untried sync.WaitGroup
-	for host := range c.Instances().Hosts {
-		if host == c.Here || !c.Membership().Concerns(host) {
-			continue
+	called := map[int]bool{c.Here: true}
+	callNew := func() *sync.WaitGroup {
+		var untried sync.WaitGroup
+		for host := range c.Instances().Hosts {
+			if !called[host] && c.Membership().Concerns(host) {
+				called[host] = true
+				untried.Add(1)
+				go c.keepDrained(ctx, host, sync.OnceFunc(untried.Done))
+			}
 		}
-		untried.Add(1)
-		go c.keepDrained(ctx, host, sync.OnceFunc(untried.Done))
+		return &untried
 	}
-	untried.Wait()
+	callNew().Wait()
+	go func() {
+		for len(c.Hosts) > 0 && wait.Sleep(ctx, time.Second) {
+			if c.IsOutside() {
+				c.peers().catchUp(ctx)
+			}
+			callNew()
+		}
+	}()
 	return context.Cause(ctx)
+}
+
+// joinDrain is for a host that is about to start its instances, and has heard some greetings. Whoever drains the chip has yet to call it,
+// so it keeps its own door shut for as long as another host tells of that, or until ctx is done.
+func (c *Chip) joinDrain(ctx context.Context, heard []greeting) error {
+	isDrained := func(g greeting) bool { return g.Drained }
+	if !slices.ContainsFunc(heard, isDrained) {
+		return nil
+	}
+	own, err := DrainHere(c.State)
+	if err != nil {
+		return err
+	}
+	go func() {
+		defer own.Close()
+		for wait.Sleep(ctx, controller.HeartbeatEvery) && !own.SeesOther(statedir.DrainerLock) && c.anyMember(ctx, isDrained) {
+		}
+	}()
+	return nil
 }
 
 func (c *Chip) keepDrained(ctx context.Context, host int, tried func()) {
@@ -188,7 +204,7 @@ func (c *Chip) serveLock(ctx context.Context, conn net.Conn, v verb, st *control
 		}
 		defer door.Close()
 	} else {
-		own, err := DrainHere(c.State)
+		own, err := c.drainForAll()
 		if err != nil {
 			return err
 		}

@@ -3,12 +3,16 @@ package upgrade
 import (
 	"bufio"
 	"context"
+	"os"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/control/backup"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/release"
+	"rookery/internal/wait"
 )
 
 // The old chip is stopped when it has no job. Its `drain` has new ones wait meanwhile, on every host. The first three releases have
@@ -24,7 +28,16 @@ func (h *host) awaitIdle(ctx context.Context) {
 		h.old.drain(ctx)
 	}
 	// A chip that does not answer may do so once it is started again, and another host may have stopped it already.
-	_, err := (&backup.Exporter{Source: h.old, Say: h.Say}).AwaitJobs(ctx)
+	// But a job that has been seen to run has not ended by a failure to list it, as when a host restarts.
+	hasJobs := false
+	jobs := backup.Exporter{Source: h.old, Say: func(text string) {
+		hasJobs = true
+		h.Say(text)
+	}}
+	_, err := jobs.AwaitJobs(ctx)
+	for err != nil && hasJobs && wait.Sleep(ctx, time.Second) && h.old.isRunning() {
+		_, err = jobs.AwaitJobs(ctx)
+	}
 	h.wasIdle = err == nil
 }
 
@@ -45,6 +58,16 @@ func (o *oldChip) drain(ctx context.Context) {
 	case <-said:
 	case <-time.After(doorPatience):
 	}
+}
+
+// drainForFourth is chip.DrainHere for the clients of release 0.4.0, which look for a lock on the first byte of the state folder itself.
+func drainForFourth(state string) (end func()) {
+	dir, err := os.Open(state)
+	if err != nil {
+		return func() {} // so they fail while the chip is stopped, as those of earlier releases do
+	}
+	_ = unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Len: 1}) // likewise
+	return func() { dir.Close() }
 }
 
 // startCopyOfIdle has every host run a copy of the old chip, from a moment at which no job had slipped in.
