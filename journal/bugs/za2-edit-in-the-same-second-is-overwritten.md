@@ -11,3 +11,5 @@
 **Test** `TestAnEditInTheSecondOfAJobsChangeIsSeen`, after a write, a large write and a touch.
 
 **Cost** On such a disk, what a job writes is read back. A file of which the server has no view, as of over 64 MiB, is fetched again. Other disks pay only for files of other users.
+
+**Left** On such a disk, an extended attribute that the host sets within the second of the last change is not seen until the file changes again.
