@@ -419,7 +419,7 @@ func (g *gateway) pump(n *node.Node) {
 }
 
 // mostInFlight bounds the bytes of the changes that a server has been sent and has not answered. Those that are sent
-// again all go at once, since a server with no ledger must see them all to tell how far the host has got.
+// again all go at once and before any question, since a server with no ledger must see them all to tell how far the host has got.
 const mostInFlight = 8 << 20
 
 // send passes on a folder's changes and questions, in the order in which they were made.
@@ -430,7 +430,7 @@ func (g *gateway) send(n *node.Node, f *folder) {
 	}
 	for j.due = j.last; ; {
 		for _, q := range f.questions {
-			if !q.sent && q.after <= j.sent {
+			if !q.sent && max(q.after, j.everSent) <= j.sent {
 				q.sent = true
 				n.TellClient(f.servers[0], q.message)
 			}

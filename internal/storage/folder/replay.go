@@ -6,7 +6,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"rookery/internal/kernel/fs/foldermsg"
 )
@@ -63,9 +62,6 @@ const never = math.MaxUint64
 
 func (n nameSpan) holdsAfter(number uint64) bool { return n.from <= number && number < n.until }
 
-// replayPatience is how long the server waits for the next of those changes, before it plans with the ones that it has.
-const replayPatience = 5 * time.Second
-
 // isUnrecorded reports whether a message is a change that an earlier server may have made with no record.
 func (s *server) isUnrecorded(message any) bool {
 	c, is := message.(foldermsg.Change)
@@ -73,6 +69,7 @@ func (s *server) isUnrecorded(message any) bool {
 }
 
 // replayAll gathers such changes, and makes them. It returns any other message that has ended the gathering.
+// A plan for only some of them would bring back names that later ones take away. So it waits for all, which a gateway sends with nothing between them.
 func (s *server) replayAll(ctx context.Context, next arrival, arrivals <-chan arrival) (arrival, error) {
 	var changes []foldermsg.Change
 	var dates []foldermsg.Date
@@ -85,10 +82,9 @@ func (s *server) replayAll(ctx context.Context, next arrival, arrivals <-chan ar
 			break
 		}
 		next = arrival{}
-		if changes[len(changes)-1].Number < s.ledger.BlindThrough {
+		if changes[len(changes)-1].Number < min(s.ledger.BlindThrough, s.sentBefore) {
 			select {
 			case next = <-arrivals:
-			case <-time.After(replayPatience):
 			case <-ctx.Done():
 				next.err = ctx.Err()
 			}
@@ -100,7 +96,7 @@ func (s *server) replayAll(ctx context.Context, next arrival, arrivals <-chan ar
 	if err := s.endRest(); err != nil {
 		return next, err
 	}
-	plan, err := s.planReplay(changes)
+	plan, err := s.planReplay(ctx, changes)
 	if err != nil {
 		return next, err
 	}

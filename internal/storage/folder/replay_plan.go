@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -15,7 +16,7 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-func (s *server) planReplay(changes []foldermsg.Change) (*replay, error) {
+func (s *server) planReplay(ctx context.Context, changes []foldermsg.Change) (*replay, error) {
 	h := nameHistory{replay: &replay{files: map[foldermsg.Handle]*replayedFile{}, generations: map[foldermsg.Generation]bool{}}, above: map[string]bool{}, moves: map[string][]move{}}
 	for _, c := range changes {
 		if c.Op != foldermsg.Skip && c.File.Handle != 0 {
@@ -37,7 +38,7 @@ func (s *server) planReplay(changes []foldermsg.Change) (*replay, error) {
 			}
 		}
 	}
-	if err := s.findOtherLinks(".", h.unlinkedFiles()); err != nil {
+	if err := s.newLinkSearch(h.unlinkedFiles()).finish(ctx); err != nil {
 		return nil, err
 	}
 	const slack = int64(2 * time.Second) // for changes that were made, and whose Results were lost
@@ -75,32 +76,6 @@ func (r *replay) unlinkedFiles() map[foldermsg.FileID]*replayedFile {
 		}
 	}
 	return files
-}
-
-// findOtherLinks searches at and below a path for some files, and takes those that it finds out of the map.
-func (s *server) findOtherLinks(at string, sought map[foldermsg.FileID]*replayedFile) error {
-	if len(sought) == 0 {
-		return nil
-	}
-	found, _, err := s.findByPath(at)
-	var names []string
-	if found.isDir() {
-		names, err = readNames(found)
-	}
-	found.close()
-	if err != nil && !isOutOfReach(err) && err != unix.ENOENT {
-		return fmt.Errorf("%s: %w", s.hostPath(at), err)
-	}
-	if f := sought[found.id]; f != nil {
-		f.path, f.inStep, f.ctime = at, true, found.version.Ctime
-		delete(sought, found.id)
-	}
-	for _, name := range names {
-		if err := s.findOtherLinks(path.Join(at, name), sought); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // A nameHistory works out which names each file has, and when.

@@ -343,6 +343,36 @@ func TestAReplayFindsAFileUnderALinkThatNoChangeNames(t *testing.T) {
 	expect(t, "the files", g.host("ls; cat d/*"), "d\nold\njob\n")
 }
 
+func TestASearchFindsALinkThatMovesIntoADirectoryWhichItHasRead(t *testing.T) {
+	g := serving(t, "mkdir -p read/deep ../unread; echo old >read/link")
+	id, sought := g.target("read/link").Seen.ID, new(replayedFile)
+	g.host("mv read/link ../unread")
+	search := g.share.server.newLinkSearch(map[foldermsg.FileID]*replayedFile{id: sought})
+	g.check(search.pass())
+	g.host("mv ../unread read/deep")
+	g.check(search.finish(t.Context()))
+	expect(t, "where it is found", sought.path, "read/deep/unread/link")
+}
+
+func TestAReplayWaitsForAllItsChanges(t *testing.T) {
+	g := serving(t, "")
+	create := g.creating("tmp", unix.S_IFREG|0o644)
+	create.File.Seen.ID = g.change(create).File.ID
+	rename := g.naming(foldermsg.Rename, "tmp", "done")
+	rename.File.Handle = create.File.Handle
+	heardJustNow(create, g.made(rename))
+	g.share.Close()
+	g.host("rm -f " + g.ledgers + "/*")
+	g.serve().toServer <- *create
+	time.Sleep(6 * time.Second) // the link is cut
+	for g.toServer <- *rename; ; {
+		if r, is := g.receive().(foldermsg.Result); is && r.Number == rename.Number {
+			break
+		}
+	}
+	expect(t, "the files", g.host("ls"), "done\n")
+}
+
 // syncThrough also checks what the ledger says of that, which replayWithLedger then overwrites.
 func (g *gateway) syncThrough(t *testing.T, change uint64) {
 	ask[foldermsg.Synced](g, foldermsg.Sync{Through: change})
