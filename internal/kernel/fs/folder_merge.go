@@ -187,7 +187,7 @@ func (m *listingMerge) differences(n *node.Node, g *gateway, f *folder) (list []
 	for i := range l.Entries {
 		e := &l.Entries[i]
 		named[e.Name] = true
-		if had := sh.entry(e.Name); isEntryName(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat)) {
+		if had := sh.entry(e.Name); isEntryName(e.Name) && !isDraftName(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat)) {
 			list = append(list, difference{e.Name, &e.Stat})
 		}
 	}
@@ -319,9 +319,6 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 		now = g.files.Look(name).entry(name)
 	}
 	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
-	if old.exists() {
-		g.blameIfUsed(f, old.Inode)
-	}
 	story := m.listing.Stories[at.Name]
 	m.noteTransition(n, g, at, old, now, story)
 	if g.putName(n, at, now) {

@@ -68,9 +68,9 @@ type hostFile struct {
 	// moving counts the changes of its names that are on their way to the host, and have yet to happen on the chip. Meanwhile it has no path.
 	moving int32
 	news   newsOrder
-	// reads and opens have the last of each mount.
-	reads, opens []mountRead
-	sharing      sharing
+	// opens has the last of each mount.
+	opens   []mountRead
+	sharing sharing
 	// reopens counts its opens for writing, up to leastReopens.
 	reopens uint8
 	// offerAfter is when a server may next be asked to retain it.
@@ -80,6 +80,8 @@ type hostFile struct {
 	spared bool
 	// overlooked says that the host has told of another version while the chip had changes on their way.
 	overlooked bool
+	// lags says that the last version of which the host has told is not the inode's.
+	lags bool
 	// renamed and relinked say that the host has given it a name, or another count of links, since it was last refreshed.
 	// Either explains a new ctime.
 	renamed, relinked bool
@@ -374,8 +376,9 @@ type liveInode struct {
 	neverFetched bool
 	// restless is as in folder_restless.go.
 	restless bool
-	excerpt  *excerpt  // or nil
-	printers []printer // see printers.go
+	pause    *editPause // or nil
+	excerpt  *excerpt   // or nil
+	printers []printer  // see printers.go
 	// filler is the mount that has made it read-only, or 0: see folder_filling.go.
 	filler uint32
 	// busyIn are the folders that have been told that it is open for writing: see folder_writing.go.
