@@ -624,3 +624,20 @@ CHIP_CASE(isatty_follows_the_descriptor) {
     OK(close(99));
     MODES(99, EBADF);
 }
+
+CHIP_CASE(a_lent_terminal_controls_no_session) {
+    int master, slave;
+    OK(openpty(&master, &slave, NULL, NULL, NULL));
+    int lent = OK(cap_derive(slave, CAP_READ));
+    EXITS(CHILD(1, {
+        OK(setsid());
+        CHECK_ERR(ioctl(lent, TIOCSCTTY, 0), EPERM);
+        char path[32];
+        sprintf(path, "/proc/self/fd/%d", lent);
+        CHECK_ERR(ioctl(OK(open(path, O_RDONLY)), TIOCSCTTY, 0), EPERM);
+        CHECK_ERR(open("/dev/tty", O_RDWR), ENXIO);
+        sprintf(path, "/proc/self/fd/%d", slave);
+        OK(ioctl(OK(open(path, O_RDWR | O_NOCTTY)), TIOCSCTTY, 0));
+        OK(open("/dev/tty", O_RDWR));
+    }), 0);
+}

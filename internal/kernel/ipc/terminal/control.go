@@ -68,6 +68,8 @@ func (op *Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.ENOTTY
 	} else if op.Faults {
 		return nil, abi.EFAULT
+	} else if op.Command == abi.TIOCSCTTY && d.Cap.Lent() && !tty.controls(op.Caller) { // /dev/tty would outlive a revoke
+		return nil, abi.EPERM
 	}
 	if value, err := op.query(tty, onMaster); value != nil || err != nil {
 		b, _ := binary.Append(nil, binary.LittleEndian, value)
