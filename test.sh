@@ -15,7 +15,7 @@ cd "$(dirname "$0")"
 cross_compiler=(gcc-riscv64-linux-gnu libc6-dev-riscv64-cross)
 packages=("${cross_compiler[@]}" gcc libc6-dev gcc-12-source make ninja-build git perl python3 qemu-user qemu-user-static
 	slurmctld slurmd slurm-client munge chromium gdb-multiarch strace mmdebstrap debian-archive-keyring docker-registry
-	util-linux xz-utils acl e2fsprogs xfsprogs squashfs-tools iproute2 nftables cmake meson dejagnu llvm-14-tools)
+	util-linux xz-utils acl e2fsprogs xfsprogs bindfs exfat-fuse exfatprogs squashfs-tools iproute2 nftables cmake meson dejagnu llvm-14-tools)
 
 install_missing() {
 	local missing=() package

@@ -48,7 +48,7 @@ func addUser(ctx context.Context, c *chip.Chip, args []string) error {
 	}
 	defer showProgress("telling every kernel")()
 	_, err = file.Write(key)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, file.Sync(), file.Close(), c.NoteKey(path)); err == nil {
 		err = client.AddUser(ctx, c, message.User(user))
 	}
 	if err != nil {

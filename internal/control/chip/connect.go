@@ -52,6 +52,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 	if c.Store, err = store.Default(); err != nil {
 		return nil, err
 	}
+	_ = c.NoteKey(keyFile) // it may be a pipe, and this command hides it anyway
 	c.State = filepath.Join(string(c.Store), "connected", image.Sum([]byte(c.Founders[0])).String())
 	if g.Here < len(c.Hosts) {
 		c.Hosts[g.Here].Address = c.EntryAddress

@@ -88,7 +88,7 @@ func (c *Chip) FolderConfig() folder.Config {
 // ledgerFolder does not depend on the environment or on the state folder, so that any server of this user's on this machine
 // finds what the last one has done. Where another user has taken its name, or there is no /var/tmp, it is in the store.
 func (c *Chip) ledgerFolder() (string, error) {
-	dir := fmt.Sprint("/var/tmp/rookery-ledgers-", os.Geteuid())
+	dir := fmt.Sprint("/var/tmp/", ledgersPrefix, os.Geteuid())
 	now := time.Now()
 	if hostfile.MakePrivate(dir) != nil || os.Chtimes(dir, now, now) != nil {
 		dir = filepath.Join(c.Store.Scratch(), "ledgers")

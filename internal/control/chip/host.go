@@ -173,6 +173,9 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if err := c.MakePrivate(); err != nil {
 		return nil, err
 	}
+	if c.KeyFile != "" {
+		_ = c.NoteKey(c.KeyFile) // a host starts even if its store is full, and its own commands hide the key anyway
+	}
 	if isNew {
 		making, err := c.HoldForMaking() // after which a restore sees the claim
 		if err != nil {

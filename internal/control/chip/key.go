@@ -37,13 +37,18 @@ func LoadKey(path string) ([]byte, error) {
 	return key, err
 }
 
+const maxKeyFile = 1 << 20
+
+func isKey(text []byte) bool {
+	return len(text) == len(hostnet.NewKey()) || hostnet.UserOf(text).Name != ""
+}
+
 func readKey(path string) ([]byte, error) {
 	if err := hostfile.CheckSecret(path); err != nil {
 		return nil, fmt.Errorf("the chip's key: %w", err)
 	}
-	const maxKeyFile = 1 << 20
 	key, err := hostfile.ReadFileWithin(path, maxKeyFile)
-	if err == nil && len(key) != len(hostnet.NewKey()) && hostnet.UserOf(key).Name == "" {
+	if err == nil && !isKey(key) {
 		err = fmt.Errorf("%s is not a chip's key: copy one from another host, or remove it to have one made", path)
 	}
 	return key, err

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,10 +17,24 @@ import (
 // ownFolders implements folder.OwnFolders.
 type ownFolders struct{}
 
-func (ownFolders) IsOwn(dir string) bool               { return statedir.IsState(dir) || store.IsStore(dir) }
-func (ownFolders) ForgedByName(dir, name string) bool  { return store.MakesStore(dir, name) }
+func (ownFolders) IsOwn(dir string) bool {
+	return isLedgersName(filepath.Base(dir)) || statedir.IsState(dir) || store.IsStore(dir)
+}
+
+func (ownFolders) ForgedByName(dir, name string) bool {
+	return isLedgersName(name) || store.MakesStore(dir, name)
+}
+
 func (ownFolders) IsTrustedName(name string) bool      { return statedir.IsDescriptionName(name) }
 func (ownFolders) ForgedByFile(name, file string) bool { return statedir.MakesState(name, file) }
+
+// ledgersPrefix and a user's number name a ledgerFolder. That goes by its name, since any server may make it while a job runs.
+const ledgersPrefix = "rookery-ledgers-"
+
+func isLedgersName(name string) bool {
+	user, is := strings.CutPrefix(name, ledgersPrefix)
+	return is && user != "" && strings.Trim(user, "0123456789") == ""
+}
 
 // trustedFolders lists the chip's state, and those parts of its store and of that store's other chips that it can find.
 func (c *Chip) trustedFolders() []string {
@@ -35,10 +50,13 @@ func (c *Chip) FolderLimits() (limits folder.Limits) {
 	if c.KeyFile != "" {
 		limits.Hide(c.KeyFile)
 	}
+	for _, key := range c.notedKeys() {
+		limits.Hide(key)
+	}
 	return limits
 }
 
-// recentLimits are FolderLimits that are at most a second old, and no older than any chip of the store.
+// recentLimits are FolderLimits that are at most a second old, and no older than any chip or key of the store.
 type recentLimits struct {
 	chip   *Chip
 	mu     sync.Mutex
@@ -49,7 +67,7 @@ type recentLimits struct {
 func (r *recentLimits) get() folder.Limits {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now := time.Now(); now.Sub(r.found) > time.Second || r.chip.Store.UsersChangedSince(r.found) {
+	if now := time.Now(); now.Sub(r.found) > time.Second || r.chip.Store.UsersChangedSince(r.found) || r.chip.keysChangedSince(r.found) {
 		r.found, r.limits = now, r.chip.FolderLimits()
 	}
 	return r.limits

@@ -69,7 +69,7 @@ func (s *aliasSearch) match(t *node.Task, all []Alias) error {
 	if err != nil {
 		return err
 	}
-	// The higher bits tell the devices of one folder apart. A file that is taken for an alias by mistake only costs time.
+	// The higher bits differ in a copy of a folder. A file that is taken for an alias by mistake only costs time.
 	const hostBits = 1<<47 - 1
 	for _, alias := range all {
 		if a.Number != 0 && a.Number&hostBits == alias.HostInode&hostBits || a.stat(s.file.Ref).Ino == alias.Inode {

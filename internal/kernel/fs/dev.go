@@ -112,7 +112,7 @@ func MasterStat(id TerminalID) abi.Stat {
 type devices struct{}
 
 func devEntry(file int) Entry {
-	return Entry{node.Name{Serial: uint64(file)}, devFiles[file].mode & abi.S_IFMT, devFiles[file].target}
+	return Entry{Inode: node.Name{Serial: uint64(file)}, Type: devFiles[file].mode & abi.S_IFMT, Target: devFiles[file].target}
 }
 
 func (devices) Lookup(t *node.Task, q *Query, dir uint64, name string) (Entry, error) {
@@ -193,6 +193,8 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 		home, request := p.fifoRequest(n, special)
 		return node.Do[caps.Ticket](t, &m.second, home, request)
 	case p.found.Type != abi.S_IFCHR:
+	case major == PtsMajor && p.found.Volume.Kind == Live: // whoever is given the folder owns the node, and the terminal may be another's
+		return caps.Ticket{}, abi.EACCES
 	case a.Device == zerosDevice:
 		return p.ticket(n, &zeroDevice{device{p.held(n), a.Device}}, flags), nil
 	case slices.Contains([]uint64{nullDevice, fullDevice, randomDevice, urandomDevice}, a.Device):

@@ -157,6 +157,9 @@ type folder struct {
 	// locked has the files on which its server has last been known to hold locks, and for whom.
 	locked  map[node.Name][]locker
 	absence absence
+	// strays are as in folder_numbers.go. straysKept is how many were left when they were last sifted.
+	strays     map[uint64]node.Name
+	straysKept int
 }
 
 // A folderKey names a folder across the chip.

@@ -34,10 +34,13 @@ type hostProbe struct {
 	question *question
 }
 
+// isAsking reports whether it has a question that a server has answered, or may yet.
+func (p *hostProbe) isAsking() bool { return p.question != nil && p.question.err != errAbsent }
+
 // step is for the gateway. There is no answer for a file that is not on the host.
 func (p *hostProbe) step(t *node.Task, file Ref, build func(number uint64, file foldermsg.Target) any) (answer any, _ error) {
 	g := gatewayPart.Of(t.Node)
-	if p.question == nil || p.question.err == errAbsent {
+	if !p.isAsking() {
 		f := g.folderOf(file)
 		if f == nil || g.files.Look(file.Inode) == nil {
 			return nil, nil

@@ -98,7 +98,7 @@ func (g *gateway) unpack(n *node.Node, f *folder, name node.Name) {
 			sh.slots.added.add(sl)
 			sh.class(sl.class).size++
 		}
-		g.putName(n, at, g.files.Look(file).entry(file))
+		g.putName(n, at, g.files.Look(file).entryWith(file, &e.Stat))
 	}
 	sh.slots.added.sort()
 	g.noteListed(f, name, 0)
@@ -175,7 +175,7 @@ func (e *eviction) Serve(t *node.Task) (any, error) {
 		}
 		s.endTurn(t, name, in)
 		if quiet && s.shards.Look(e.dir).entry(l.Name) == l.Entry && g.isEvictable(n, name) {
-			packed.entries = append(packed.entries, packedEntry{foldermsg.Entry{Name: l.Name, Stat: hostStat(g.files.Look(name), in)}, l.Position})
+			packed.entries = append(packed.entries, packedEntry{foldermsg.Entry{Name: l.Name, Stat: hostStat(g.files.Look(name), in, l.Entry.Traits)}, l.Position})
 			g.putName(n, hostName{e.dir, l.Name}, Entry{})
 			g.release(n, name)
 			delete(g.files.Get(e.dir).directory.vouched, l.Name)
@@ -240,7 +240,7 @@ func (g *gateway) isEvictable(n *node.Node, name node.Name) bool {
 		in.live.fetching == 0 && !in.hasPrinters() && writerPart.Of(n).dirty[name] == nil && !isWatched(n, name)
 }
 
-func hostStat(file *hostFile, in *inode) foldermsg.Stat {
+func hostStat(file *hostFile, in *inode, traits foldermsg.Traits) foldermsg.Stat {
 	content, pack := in.Content, foldermsg.Pack{}
 	if in.Packed {
 		content, pack = in.live.content, foldermsg.Pack{Name: in.Content, Page: in.PackPage, Size: uint32(in.Size)}
@@ -248,7 +248,7 @@ func hostStat(file *hostFile, in *inode) foldermsg.Stat {
 	return foldermsg.Stat{
 		ID: file.seen.ID, Version: file.seen.Version, Mode: in.Mode, Links: in.Links, Size: in.Size, Atime: in.Atime, Mtime: in.Mtime, Ctime: in.Ctime,
 		Denied: in.Denied, Foreign: in.Foreign, ReadOnly: in.ReadOnly, Target: file.target, Xattrs: in.userXattrs(), Content: content, Pack: pack,
-		Holes: in.Holes, Gaps: in.live.gaps, Far: in.Far, Shift: file.shift,
+		Holes: in.Holes, Gaps: in.live.gaps, Far: in.Far, Shift: file.shift, Traits: traits, Device: in.HostDevice, Rdev: in.Device,
 	}
 }
 

@@ -292,7 +292,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	j.changes.Get(result.Number).left = [...]foldermsg.State{result.File, result.To}
 	if len(j.awaiting) > 0 && j.awaiting[0].number == result.Number {
 		j.awaiting[0].done, j.awaiting[0].errno, j.awaiting[0].mirrored = true, result.Errno, result.Mirrored
-		j.awaiting[0].madeMode = result.Mode
+		j.awaiting[0].made = takeMade{Mode: result.Mode, Number: g.numberFor(f, result.File.ID, result.Device), Device: result.Device}
 		j.awaiting = slices.Delete(j.awaiting, 0, 1)
 	}
 	g.clock++
@@ -339,7 +339,7 @@ func (g *gateway) takeLaterResult(f *folder, c *change, result *foldermsg.Result
 		}
 		c.left[i] = state
 		if file := g.files.Get(c.files[i]); file != nil {
-			g.identify(c.files[i], file, state.ID)
+			g.reidentify(f, c.files[i], file, state.ID)
 			file.seen.Version = cmp.Or(state.Version, file.seen.Version)
 		}
 	}
@@ -377,7 +377,7 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 	}
 	if file.news.note(f.number, g.clock); result.Errno == 0 {
 		if state.ID != (foldermsg.FileID{}) && name != f.top {
-			g.identify(name, file, state.ID)
+			g.reidentify(f, name, file, state.ID)
 		}
 		unseen := state.Version == foldermsg.Version{}
 		if destroyed := state.ID == (foldermsg.FileID{}) && op <= foldermsg.Exchange; !destroyed { // or else Written tells of any other bytes

@@ -26,7 +26,9 @@ type hostDirectory struct {
 	frozen bool
 	// unreadable says that the host has refused the last listing of all its names.
 	unreadable bool
-	checks     checkList
+	// folds is as in a Listing: see folder_case.go.
+	folds  bool
+	checks checkList
 	// vouched has, in a sparse folder, the names that the server reports on, each with the last mount before its last look.
 	// wanted are those that it is to be asked about, in order.
 	vouched map[string]uint32
@@ -194,12 +196,13 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 	return g.changed.Wait(t)
 }
 
-// awaitNames goes before the first claim of a call, with all the names that it is going to claim.
-func (c *claim) awaitNames(t *node.Task, names ...place) error {
+// awaitNames goes before the first claim of a call, with all the names that it is going to claim. It spells them as the host does.
+func (c *claim) awaitNames(t *node.Task, names ...*place) error {
 	for i := 0; i < len(names) && c.slot == nil; i++ {
-		if err := c.names.stepFor(t, names[i]); err != nil {
+		if err := c.names.stepFor(t, *names[i]); err != nil {
 			return err
 		}
+		names[i].respell(t.Node)
 	}
 	return nil
 }

@@ -106,6 +106,7 @@ func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 			m.freeze.add(t, m.dir)
 			g.files.Get(m.dir).directory.distrust(f.number)
 		} else {
+			m.takeFolding(t, g)
 			m.freezeAffected(t, g, f)
 			m.checkBasis(t, g, f)
 		}
@@ -131,6 +132,14 @@ func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 		g.files.Get(m.dir).directory.vouch(q.message.(foldermsg.List).Names, q.lastMount)
 	}
 	return nil
+}
+
+// takeFolding takes back the grants that have names as absent, if the directory turns out to fold case.
+func (m *listingMerge) takeFolding(t *node.Task, g *gateway) {
+	if m.listing.Folds && !g.folds(m.dir) {
+		m.freeze.add(t, m.dir)
+		g.files.Get(m.dir).directory.folds = true
+	}
 }
 
 // checkBasis has the folder's jobs list the directory again, if the listing has only differences from names that are not the chip's.
@@ -173,7 +182,7 @@ func (m *listingMerge) findDirectory(n *node.Node, g *gateway, f *folder) bool {
 	return false
 }
 
-// A difference is a name that stands for another file on the host than on the chip. stat is nil if it stands for none there.
+// A difference is a name that stands for another file on the host than on the chip, or has other Traits. stat is nil if it stands for none there.
 type difference struct {
 	name string
 	stat *foldermsg.Stat
@@ -187,7 +196,7 @@ func (m *listingMerge) differences(n *node.Node, g *gateway, f *folder) (list []
 	for i := range l.Entries {
 		e := &l.Entries[i]
 		named[e.Name] = true
-		if had := sh.entry(e.Name); isEntryName(e.Name) && !isDraftName(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat)) {
+		if had := sh.entry(e.Name); isEntryName(e.Name) && !isDraftName(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat) || had.Traits != e.Stat.Traits) {
 			list = append(list, difference{e.Name, &e.Stat})
 		}
 	}
@@ -300,11 +309,15 @@ func (g *gateway) isFree(n *node.Node, at hostName) bool {
 // change makes a name stand for what it does on the host, and reports whether that could be decided.
 func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, stat *foldermsg.Stat) bool {
 	var now Entry
+	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
 	if stat != nil {
 		name := g.recognise(f, stat)
 		switch {
 		case name == node.Name{}:
 			name = g.addFile(n, f, stat)
+		case name == old.Inode:
+			g.putName(n, at, g.files.Look(name).entryWith(name, stat))
+			return true
 		case !g.isDirectory(name):
 			file := g.files.Get(name)
 			file.renamed = file.seen.Version != stat.Version
@@ -316,9 +329,8 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 		case g.isMoving(at.Dir), !g.detachFrom(n, f, at.Dir, name), !m.uproot(n, g, name):
 			return false
 		}
-		now = g.files.Look(name).entry(name)
+		now = g.files.Look(name).entryWith(name, stat)
 	}
-	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
 	story := m.listing.Stories[at.Name]
 	m.noteTransition(n, g, at, old, now, story)
 	if g.putName(n, at, now) {
@@ -381,6 +393,10 @@ func (g *gateway) putName(n *node.Node, at hostName, e Entry) (nameless bool) {
 	sh.put(n, sl, e)
 	sh.tidy(sl)
 	g.addName(e.Inode, at)
+	if e.Traits&foldermsg.OnReadOnly != 0 {
+		file := g.files.Get(e.Inode)
+		file.readOnly = append(file.readOnly, file.names[len(file.names)-1])
+	}
 	if e.isDir() {
 		child := s.shards.Get(e.Inode)
 		child.put(n, child.slot(n, ".."), parentEntry(sh.dir, at.Name))

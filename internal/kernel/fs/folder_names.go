@@ -14,7 +14,7 @@ import (
 // then makes it on the chip. So O_EXCL, mkdir and rename are atomic among the host's programs too, and the host's errors are the call's.
 
 func init() {
-	codec.Register((*nameChange)(nil), (*makeAtGateway)(nil), madeAtGateway{}, takeMadeMode{})
+	codec.Register((*nameChange)(nil), (*makeAtGateway)(nil), madeAtGateway{}, takeMade{})
 }
 
 // A hostPart is a nameChange or a firstLink.
@@ -42,8 +42,8 @@ type nameChange struct {
 	number        uint64
 	done, settled bool
 	errno         abi.Errno
-	// madeMode and mirrored are as in the Result, and check is the question that the latter leads to.
-	madeMode uint32
+	// made and mirrored are from the Result, and check is the question that the latter leads to.
+	made     takeMade
 	mirrored bool
 	check    *question
 }
@@ -154,7 +154,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	if c.op == foldermsg.Create {
 		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target, shift: f.absence.times.Shift}
 		if moved.isDir() {
-			file.directory, file.links = &hostDirectory{listed: true}, 1
+			file.directory, file.links = &hostDirectory{listed: true, folds: g.folds(c.names[0].Dir)}, 1
 		}
 		g.files.Set(moved.Inode, file)
 	}
@@ -254,10 +254,7 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 	switch c.op {
 	case foldermsg.Create:
 		g.link(moved.Inode, from)
-		if file := g.files.Get(moved.Inode); c.madeMode != 0 {
-			file.mode = file.mode&^0o777 | c.madeMode&0o777
-			c.links.Ask(t, moved.Inode.Home, &update{File: Ref{c.volume, moved.Inode}, Edit: takeMadeMode{c.volume, c.madeMode}})
-		}
+		c.tellMade(t, g, moved.Inode)
 		// Its open may have been told before it had a record. The server holds it even if no open has made it.
 		if f.held[moved.Inode] > 0 || moved.Type == abi.S_IFREG && c.flags == 0 {
 			f.hold(t.Node, []node.Name{moved.Inode})
@@ -281,15 +278,30 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 	}
 }
 
-// takeMadeMode is the Edit that gives a new file the rights that a default ACL has given it on the host.
-type takeMadeMode struct {
-	Volume Volume
-	Mode   uint32
+// tellMade is seen through before the name is given, so no guest finds another number by it.
+func (c *nameChange) tellMade(t *node.Task, g *gateway, name node.Name) {
+	file := g.files.Get(name)
+	if c.made.Number == 0 || file.seen.ID == (foldermsg.FileID{}) { // no server has answered, or the host has taken it away at once
+		return
+	}
+	if file.number, c.made.Volume = c.made.Number, c.volume; c.made.Mode != 0 {
+		file.mode = file.mode&^0o777 | c.made.Mode&0o777
+	}
+	c.links.Ask(t, name.Home, &update{File: Ref{c.volume, name}, Edit: c.made})
 }
 
-func (e takeMadeMode) apply(_ *node.Task, in *inode) (any, error) {
-	in.Mode = in.Mode&^0o777 | e.Mode&0o777
-	in.Denied, in.live.filler = e.Volume.deniedBy(in.Mode), e.Volume.fillerOf(in.Mode)
+// takeMade is the Edit that gives a new file its numbers on the host, and any rights that a default ACL has given it there.
+type takeMade struct {
+	Volume         Volume
+	Number, Device uint64
+	Mode           uint32 // or 0
+}
+
+func (e takeMade) apply(_ *node.Task, in *inode) (any, error) {
+	if in.Number, in.HostDevice = e.Number, e.Device; e.Mode != 0 {
+		in.Mode = in.Mode&^0o777 | e.Mode&0o777
+		in.Denied, in.live.filler = e.Volume.deniedBy(in.Mode), e.Volume.fillerOf(in.Mode)
+	}
 	return nil, nil
 }
 
@@ -313,6 +325,9 @@ func (c *nameChange) unlink(t *node.Task, g *gateway, name node.Name, at hostNam
 	}
 	nameless := g.dropName(name, at)
 	file.sharing.removal = changeRef{c.volume.Number, c.number}
+	if f := g.folder(c.volume.Number); nameless && file.links == 0 && f.held[name] > 0 {
+		g.noteStray(f, name, file)
+	}
 	switch file.removed = nameless && file.links == 0 && file.directory == nil; {
 	case nameless && file.directory != nil:
 		g.release(t.Node, name)

@@ -48,9 +48,13 @@ type hostFile struct {
 	pack        foldermsg.Pack
 	mode, links uint32
 	target      string
-	// number is its st_ino, or 0 if a guest has made it.
+	// number is its st_ino, or 0 if the host has yet to make it.
 	number uint64
+	// listed says that the chip has it from a listing, and not from a guest.
+	listed bool
 	names  []hostName
+	// readOnly are those of its names that are on a read-only mount.
+	readOnly []hostName
 
 	lastChange changeRef
 	// refusal is the last of a Result, and refusedFor has the mounts of that change, with all that are left of earlier refused ones.
@@ -108,14 +112,21 @@ type hostFile struct {
 
 func (*hostFile) Settled() bool { return true }
 
-func (file *hostFile) isTheHosts() bool { return file.number != 0 }
+func (file *hostFile) isTheHosts() bool { return file.listed }
 
 func (file *hostFile) isRegular() bool { return file.mode&abi.S_IFMT == abi.S_IFREG }
 
 func (file *hostFile) key() hostKey { return hostKey{file.account, file.seen.ID} }
 
 func (file *hostFile) entry(name node.Name) Entry {
-	return Entry{name, file.mode & abi.S_IFMT, file.target}
+	return Entry{Inode: name, Type: file.mode & abi.S_IFMT, Target: file.target}
+}
+
+// entryWith is for the name that a Stat was found by.
+func (file *hostFile) entryWith(name node.Name, stat *foldermsg.Stat) Entry {
+	e := file.entry(name)
+	e.Traits = stat.Traits
+	return e
 }
 
 // parent is the directory of its first name, or zero.
@@ -179,20 +190,17 @@ func (g *gateway) unindex(name node.Name, file *hostFile) {
 
 // addFile makes an inode, with no name yet, for a file of the host's.
 func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Name {
-	number := stat.ID.Inode
-	if stat.ID.Device != f.name.Top.Device { // a folder is one device to guests, whatever is mounted in it
-		number ^= (stat.ID.Device%65521 + 1) << 47
-	}
 	s, name := part.Of(n), n.NewName()
 	file := &hostFile{
 		account: f.name.Account, seen: foldermsg.State{Version: stat.Version}, content: stat.Content, pack: stat.Pack, mode: stat.Mode, links: stat.Links,
-		target: stat.Target, number: max(1, number), shift: stat.Shift,
+		target: stat.Target, number: g.numberFor(f, stat.ID, stat.Device), listed: true, shift: stat.Shift,
 	}
 	file.news.note(f.number, g.clock)
 	g.files.Set(name, file)
 	g.identify(name, file, stat.ID)
 
-	in := &inode{live: &liveInode{gateway: n.ID, kept: true}}
+	in := &inode{live: &liveInode{gateway: n.ID, kept: true, listed: true}}
+	in.HostDevice, in.Device = stat.Device, stat.Rdev
 	in.UID, in.GID, in.Number, in.Seals = cred.NoID, cred.NoID, file.number, abi.F_SEAL_SEAL
 	if stat.Mode&abi.S_IFMT == abi.S_IFDIR {
 		file.directory, in.directory = new(hostDirectory), new(directoryState)
@@ -223,7 +231,8 @@ func (g *gateway) dropName(name node.Name, at hostName) bool {
 	if file == nil {
 		return false
 	}
-	file.names = slices.DeleteFunc(file.names, func(had hostName) bool { return had == at })
+	isAt := func(had hostName) bool { return had == at }
+	file.names, file.readOnly = slices.DeleteFunc(file.names, isAt), slices.DeleteFunc(file.readOnly, isAt)
 	if file.directory != nil {
 		file.directory.lostAt = g.clock
 	}
@@ -253,14 +262,16 @@ func (g *gateway) isMoving(dir node.Name) (is bool) {
 	return is
 }
 
-// nameIn returns a name that a file has in a folder.
-func (g *gateway) nameIn(f *folder, file *hostFile) (hostName, bool) {
+// nameIn returns a name that a file has in a folder, and if it can, one by which it can be changed.
+func (g *gateway) nameIn(f *folder, file *hostFile) (found hostName, beneath bool) {
 	for _, at := range file.names {
 		if g.isBeneath(at.Dir, f.top) {
-			return at, true
+			if found, beneath = at, true; !slices.Contains(file.readOnly, at) {
+				break
+			}
 		}
 	}
-	return hostName{}, false
+	return found, beneath
 }
 
 // folderOf returns the folder through which an open file can be reached, or nil. That is its own, unless its server has neither a
@@ -344,7 +355,7 @@ func (g *gateway) describe(f *folder, name node.Name) string {
 	return path.Join(f.path, cmp.Or(target.Path, "(a file that has lost its name)"))
 }
 
-// addNumbers gives the host's files in a listing the numbers that they have there.
+// addNumbers gives the files in a listing the numbers that they have there.
 func (g *gateway) addNumbers(names []Listed) {
 	for i := range names {
 		if file := g.files.Look(names[i].Entry.Inode); file != nil {
@@ -370,6 +381,8 @@ type liveInode struct {
 	gateway node.ID
 	// kept says that the gateway has a record of it, and released that it has had one.
 	kept, released bool
+	// listed is as in a hostFile.
+	listed bool
 	// nameless asks that the gateway be told when it is open nowhere.
 	nameless bool
 	// neverFetched says that it has been Unfetched from the start.

@@ -53,6 +53,16 @@ type Attributes struct {
 	Endpoint node.Name
 	// Number is the st_ino of a file that is the host's, or has moved and so has a new name. Otherwise it is zero.
 	Number uint64
+	// HostDevice is the host's for a file in a live folder, or 0 for the folder's own.
+	HostDevice uint64
+}
+
+// deviceIn is st_dev.
+func (a *Attributes) deviceIn(v Volume) uint64 {
+	if a.HostDevice != 0 {
+		return HostDevice(a.HostDevice)
+	}
+	return v.device()
 }
 
 func (a *Attributes) hasObject() bool { return a.Object != vm.ObjectID{} }
@@ -80,7 +90,7 @@ func (a *Attributes) isSmall() bool {
 
 func (a *Attributes) stat(r Ref) abi.Stat {
 	return abi.Stat{
-		Dev: r.Volume.device(), Ino: cmp.Or(a.Number, r.number()), Mode: a.Mode, Nlink: a.Links, UID: a.UID, GID: a.GID,
+		Dev: a.deviceIn(r.Volume), Ino: cmp.Or(a.Number, r.number()), Mode: a.Mode, Nlink: a.Links, UID: a.UID, GID: a.GID,
 		Rdev: a.Device, Size: a.Size, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime, Far: a.Far, Holes: a.Holes,
 	}
 }
@@ -259,7 +269,7 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 		}
 		in.cutTrail(n)
 		s.inodes.Delete(name)
-		s.cached -= count(in.live != nil && in.Number != 0)
+		s.cached -= count(in.live != nil && in.live.listed)
 		if d := in.directory; d != nil && d.parentHold.Cap != (caps.Cap{}) {
 			d.parentHold.Drop(n)
 		}

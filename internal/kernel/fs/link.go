@@ -123,7 +123,7 @@ func (p *Path) countAgain(t *node.Task) error {
 
 // nameLink makes the new name, or returns what is there. ESTALE says that the old one no longer stands for the file.
 func (p *Path) nameLink(t *node.Task, to *Path) (Entry, error) {
-	file := Entry{p.found.Inode, p.found.Type, p.found.Target}
+	file := Entry{p.found.Inode, p.found.Type, p.found.Traits, p.found.Target}
 	named := p.dir.Volume == p.found.Volume && !p.namesNoEntry() && !strings.HasPrefix(p.name, standIn)
 	if named && p.byName() {
 		return p.linkFrom(t, place{Dir: p.dir, Name: p.name}, to, file)
@@ -251,7 +251,7 @@ func (r *linkFrom) Serve(t *node.Task) (any, error) {
 func (r *linkFrom) step(t *node.Task) (Entry, error) {
 	m := &r.Names
 	if err := m.claimFrom(t, &r.claim); err == abi.ENOENT { // a directory has gone. If it is the new name's, that stands
-		return Entry{}, cmp.Or[error](r.claim.awaitNames(t, m.To), abi.ESTALE)
+		return Entry{}, cmp.Or[error](r.claim.awaitNames(t, &m.To), abi.ESTALE)
 	} else if err != nil {
 		return Entry{}, err
 	}

@@ -37,11 +37,11 @@ func (ListLocks) Serve(t *node.Task) (any, error) {
 	}
 	var held []HeldLock
 	for _, file := range slices.SortedFunc(maps.Keys(tables), byNumber) {
-		number, mode := file.number(), uint32(abi.S_IFREG)
+		device, number, mode := file.Volume.device(), file.number(), uint32(abi.S_IFREG)
 		if in := part.Of(t.Node).inodes.Look(file.Inode); in != nil && file.Volume.writable() {
-			number, mode = cmp.Or(in.Number, number), in.Mode
+			device, number, mode = in.deviceIn(file.Volume), cmp.Or(in.Number, number), in.Mode
 		}
-		shown := cmp.Or(tables[file].outside, fileNumber{file.Volume.device(), number, mode})
+		shown := cmp.Or(tables[file].outside, fileNumber{device, number, mode})
 		for _, l := range tables[file].locks {
 			held = append(held, HeldLock{
 				Device: shown.device, Inode: shown.inode, Mode: shown.mode, PID: cmp.Or(l.Owner.PID, l.Taker), Type: l.Type, Whole: l.Whole, First: l.First, Last: l.Last,

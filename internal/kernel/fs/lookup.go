@@ -76,9 +76,11 @@ type lookupName struct {
 
 func (r *lookupName) Serve(t *node.Task) (any, error) {
 	if r.Name != ".." {
-		if err := r.claim.awaitNames(t, place{Dir: r.Dir, Name: r.Name}); err != nil {
+		at := place{Dir: r.Dir, Name: r.Name}
+		if err := r.claim.awaitNames(t, &at); err != nil {
 			return nil, err
 		}
+		r.Name = at.Name
 	} else if r.claim.slot == nil && isBeingTraced(t.Node, r.Dir) {
 		return nil, gatewayPart.Of(t.Node).changed.Wait(t)
 	}
@@ -108,7 +110,7 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 
 // grant decides what goes with the answer to a lookup, and lists the asker as its holder.
 func (sh *shard) grant(t *node.Task, sl *slot, g *grantNames, follower bool) {
-	if !sh.spread {
+	if !sh.spread && !foldsCase(t.Node, &sh.dir) {
 		g.Classes = ^sh.stirred
 		if c := sh.classes[sl.class]; c != nil && sh.worthGranting(t.Node, c) && (!follower || c.size <= smallClass) {
 			c.line.Add(t.From)

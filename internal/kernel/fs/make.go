@@ -117,7 +117,7 @@ func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
 			s.hold(n, p.madeFile())
 		}
 	}
-	old, err := p.nameNewFile(t, Entry{p.made, file.Mode & abi.S_IFMT, file.Target}, &file)
+	old, err := p.nameNewFile(t, Entry{Inode: p.made, Type: file.Mode & abi.S_IFMT, Target: file.Target}, &file)
 	if err != node.ErrWait && (err != nil || old.exists()) {
 		made := p.madeFile()
 		if in := s.inodes.Look(made.Inode); in != nil {
@@ -177,5 +177,5 @@ func (s *state) beginDirectory(n *node.Node, made Ref, in *inode, parent Entry) 
 
 // parentEntry is the ".." of a directory that is called name in dir.
 func parentEntry(dir Ref, name string) Entry {
-	return Entry{dir.Inode, abi.S_IFDIR, strings.Clone(name)}
+	return Entry{Inode: dir.Inode, Type: abi.S_IFDIR, Target: strings.Clone(name)}
 }

@@ -24,7 +24,7 @@ func (m *stationNamer) step(t *node.Task, from, root *station) (string, error) {
 		m.at = *from
 	}
 	for m.at.leave(root) {
-		up := Node{m.at.At.Dir, abi.S_IFDIR, m.at.At.Name}
+		up := Node{Ref: m.at.At.Dir, Type: abi.S_IFDIR, Target: m.at.At.Name}
 		if m.at.IsDir {
 			parent, removed, err := m.finder.parent(t, m.at.table, m.at.Ref)
 			if up, m.removed = parent, m.removed || removed; err != nil {
@@ -45,7 +45,7 @@ func (m *stationNamer) step(t *node.Task, from, root *station) (string, error) {
 // knownPath is as much of that as this kernel knows without asking.
 func (s station) knownPath(n *node.Node, root *station) (path string) {
 	for len(path) < abi.PATH_MAX && s.leave(root) {
-		up, known := Node{s.At.Dir, abi.S_IFDIR, s.At.Name}, true
+		up, known := Node{Ref: s.At.Dir, Type: abi.S_IFDIR, Target: s.At.Name}, true
 		if s.IsDir && !isEntryName(s.At.Name) {
 			if up, known = s.table.fixedParent(n, s.Ref); !known {
 				up, known = part.Of(n).knownParent(n, nil, s.Ref)

@@ -71,7 +71,7 @@ func (tb *mountTable) fixedParent(n *node.Node, dir Ref) (up Node, fixed bool) {
 		_, fixed = part.Of(n).mountPoint(n, nil, dir)
 		return Node{}, fixed
 	}
-	return Node{at.Dir, abi.S_IFDIR, at.Name}, true
+	return Node{Ref: at.Dir, Type: abi.S_IFDIR, Target: at.Name}, true
 }
 
 // parent is fixedParent, for any directory. It may return ErrWait.
@@ -326,7 +326,7 @@ func (p *Path) crossed() bool { return p.mounts != nil && !p.mounts.dir.sameMoun
 
 // restricted reports whether the mount of what was found has one of some flags.
 func (p *Path) restricted(flags uint32) bool {
-	return p.mounts != nil && p.mounts.found.mount.inForce()&flags != 0
+	return p.found.Traits.MountFlags()&flags != 0 || p.mounts != nil && p.mounts.found.mount.inForce()&flags != 0
 }
 
 // inReadOnlyMount is about the directory that the walk has reached.
@@ -427,8 +427,8 @@ func (p *Path) MountID(stat *abi.Stat) int32 {
 
 // restricted is that of Path, as the mount of an open file is now. It may return ErrWait.
 func (o *opened) restricted(t *node.Task, flags uint32) (bool, error) {
-	if o.Mount == nil {
-		return false, nil
+	if onHost := o.Traits.MountFlags()&flags != 0; onHost || o.Mount == nil {
+		return onHost, nil
 	}
 	tb, err := namespace.Value[*mountTable](t, o.Mount.Namespace)
 	if err == node.ErrWait {

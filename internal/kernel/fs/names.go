@@ -111,7 +111,7 @@ func (r *addName) step(t *node.Task) (added, error) {
 		return added{}, r.set(t)
 	}
 	if r.From == nil {
-		if err := c.awaitNames(t, r.At); err != nil {
+		if err := c.awaitNames(t, &r.At); err != nil {
 			return added{}, err
 		}
 	}
@@ -186,7 +186,7 @@ type removedName struct {
 
 func (r *removeName) step(t *node.Task) (Entry, error) {
 	c := &r.claim
-	if err := c.awaitNames(t, r.At); err != nil {
+	if err := c.awaitNames(t, &r.At); err != nil {
 		return Entry{}, err
 	}
 	if err := c.lock(t, r.At); err != nil {

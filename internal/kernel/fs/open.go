@@ -164,6 +164,11 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if err := p.mayOpen(t, flags); err != nil {
 		return caps.Ticket{}, err
 	}
+	if flags&abi.O_PATH == 0 && (writes(flags) || flags&abi.O_TRUNC != 0) {
+		if err := p.readyName(t); err != nil {
+			return caps.Ticket{}, err
+		}
+	}
 	if v := &p.found.Volume; v.Kind == Live && !v.Privileged && p.found.Type == abi.S_IFDIR && flags&abi.O_PATH == 0 && p.via == (caps.Cap{}) {
 		if err := p.permitOnHost(t, abi.R_OK); err != nil {
 			return caps.Ticket{}, err

@@ -123,7 +123,7 @@ func (o *OpenProgram) open(t *node.Task) error {
 		return abi.EIO
 	}
 	opened := p.opened()
-	source := vm.Source{Content: a.ownContent(), Object: a.Object, Path: o.name, File: opened.mapped(), Device: opened.Volume.device(), Inode: cmp.Or(a.Number, opened.number())}
+	source := vm.Source{Content: a.ownContent(), Object: a.Object, Path: o.name, File: opened.mapped(), Device: a.deviceIn(opened.Volume), Inode: cmp.Or(a.Number, opened.number())}
 	if !a.hasObject() {
 		source.Origin = origin{Subject: opened.subject(), Open: t.Node.NewName()}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/ipc/socket/netmsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/storage/image"
@@ -169,11 +170,13 @@ func MountID(device uint64) int32 {
 	return int32(major<<19|minor&(1<<16-1)<<3) & math.MaxInt32
 }
 
-// An Entry is what a name stands for. It has all that a walk needs, and none of it ever changes in a
+// An Entry is what a name stands for. It has all that a walk needs, and none of it but the Traits ever changes in a
 // file's life. The zero Entry is "not there".
 type Entry struct {
 	Inode node.Name
 	Type  uint32 // abi.S_IFREG and so on
+	// Traits are set only in live folders.
+	Traits foldermsg.Traits
 	// Target is where a symbolic link points. In the entry "..", it is the directory's own name.
 	Target string
 }
@@ -185,10 +188,11 @@ func (e Entry) isDir() bool  { return e.Type == abi.S_IFDIR }
 type Node struct {
 	Ref
 	Type   uint32
+	Traits foldermsg.Traits
 	Target string
 }
 
-func (v Volume) node(e Entry) Node { return Node{Ref{v, e.Inode}, e.Type, e.Target} }
+func (v Volume) node(e Entry) Node { return Node{Ref{v, e.Inode}, e.Type, e.Traits, e.Target} }
 func directory(r Ref) Node         { return Node{Ref: r, Type: abi.S_IFDIR} }
 
 // Context is a process's view of the tree. It is a plain value, with nothing to release: the process holds its directories apart.
@@ -222,7 +226,7 @@ func (c *Context) Top() Ref { return c.Job.root() }
 
 // baseEntry describes a node of an immutable tree. A file's inode is that of its first name.
 func baseEntry(v Volume, tree *image.Tree, at image.Node) Entry {
-	return Entry{v.baseInode(tree.FirstName(at)), uint32(tree.Mode(at).Type()), tree.Target(at)}
+	return Entry{Inode: v.baseInode(tree.FirstName(at)), Type: uint32(tree.Mode(at).Type()), Target: tree.Target(at)}
 }
 
 // lookupBase finds a name as it was before any change. A directory that was made started empty.
@@ -235,7 +239,7 @@ func (s *state) lookupBase(n *node.Node, dir Ref, name string) Entry {
 
 func lookupTree(tree *image.Tree, dir Ref, name string) Entry {
 	if name == ".." {
-		return Entry{dir.Volume.baseInode(tree.Parent(dir.node())), abi.S_IFDIR, tree.Name(dir.node())}
+		return Entry{Inode: dir.Volume.baseInode(tree.Parent(dir.node())), Type: abi.S_IFDIR, Target: tree.Name(dir.node())}
 	}
 	at, found := tree.Lookup(dir.node(), name)
 	if !found {

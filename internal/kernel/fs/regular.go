@@ -239,7 +239,7 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (_ vm.Source, err error) {
 
 func (f *regular) source(a *Attributes) vm.Source {
 	source := vm.Source{Content: a.ownContent(), Object: a.Object, Path: f.opened.Name, File: f.opened.mapped()}
-	source.Device, source.Inode = f.opened.Volume.device(), cmp.Or(a.Number, f.opened.number())
+	source.Device, source.Inode = a.deviceIn(f.opened.Volume), cmp.Or(a.Number, f.opened.number())
 	if a.Seals&writeSeals != 0 {
 		source.Denied = riscv.Write
 	}

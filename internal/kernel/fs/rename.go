@@ -290,7 +290,7 @@ func (m *move) claimFrom(t *node.Task, c *claim) error {
 		part.Of(t.Node).noteDropped(t, m.To)
 		m.To.Dropped = false
 	}
-	if err := c.awaitNames(t, m.From, m.To); err != nil {
+	if err := c.awaitNames(t, &m.From, &m.To); err != nil {
 		return err
 	}
 	return c.lock(t, m.From)

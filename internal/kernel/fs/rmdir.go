@@ -69,7 +69,7 @@ func (r *removeDirectory) Serve(t *node.Task) (any, error) {
 	}
 	s := part.Of(n)
 	if r.verdict.Len() == 0 {
-		parent := Entry{r.At.Dir.Inode, abi.S_IFDIR, r.At.Name}
+		parent := Entry{Inode: r.At.Dir.Inode, Type: abi.S_IFDIR, Target: r.At.Name}
 		if in, err := s.inode(n, r.Dir); err == nil {
 			in.directory.lastParent = parent
 		}

@@ -24,6 +24,9 @@ func (p *Path) Edit(t *node.Task, e Edit) error {
 			return err
 		}
 		err := p.mayEdit(t, e)
+		if err == nil {
+			err = p.readyName(t)
+		}
 		if err == nil && p.via != (caps.Cap{}) {
 			_, err = caps.DoCap[any](t, &p.ask, p.via, &EditOpen{Edit: e, ByPath: true})
 		} else if err == nil {

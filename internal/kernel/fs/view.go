@@ -47,7 +47,7 @@ const (
 func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 	if sh := s.shards.Look(dir.Inode); sh != nil && (!sh.spread || s.route(n, dir, name) == n.ID) {
 		switch sl := sh.slots.byName.Look(name); {
-		case dir.Volume.Kind == Live && name != ".." && (!isUsable(n, &dir, name) || isRestless(n, &dir)),
+		case dir.Volume.Kind == Live && name != ".." && (!isUsable(n, &dir, name) || isRestless(n, &dir) || (sl == nil || !sl.entry.exists()) && foldsCase(n, &dir)),
 			dir.Volume.Kind == Live && name == ".." && (isOrphan(n, dir) || leadsOut(n, dir)),
 			sh.phase != inUse || sl != nil && sl.line.Busy() || sh.lentWith(n, name) != nil:
 			return Entry{}, unknown

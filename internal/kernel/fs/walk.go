@@ -92,6 +92,7 @@ type progress struct {
 	stamps      [2]node.Ask
 	linking     *linking
 	heldOpen    *heldOpen
+	parting     *node.Ask
 	refused     error // a link, which only looks at the new name now
 	second      node.Ask
 	round       node.Round

@@ -145,6 +145,8 @@ func (s *server) findByPath(path string) (file, event, error) {
 func (s *server) checkMode(f file, path string, mode uint32) error {
 	if f.isDir() {
 		return s.guard.checkMode(f.status, mode)
+	} else if f.isDevice() && mode&0o666&^f.mode != 0 { // which would open it to others
+		return errDevice
 	} else if !foldermsg.Exposes(f.mode, mode) {
 		return nil
 	}

@@ -16,6 +16,7 @@ func (s *server) describe(dir int, name string, st status) (_ foldermsg.Stat, er
 		ID: s.chipID(st), Version: s.versionOf(st), Mode: st.mode, Links: st.links, Size: st.size(),
 		Atime: s.clock.toChip(st.atime), Mtime: s.clock.toChip(st.version.Mtime), Ctime: s.clock.momentToChip(st.version.Ctime),
 		Shift: s.clock.shiftOf(st.version.Mtime), Far: st.far, Foreign: st.uid != self().uid && !self().privileged,
+		Device: s.shownDevice(st), Rdev: st.rdev,
 	}
 	if st.isRegular() {
 		described.Holes = st.holes()
@@ -25,6 +26,9 @@ func (s *server) describe(dir int, name string, st status) (_ foldermsg.Stat, er
 		return described, err
 	}
 	described.Denied, described.ReadOnly, err = denied(dir, name, st)
+	if st.isRegular() {
+		s.giveTraits(&described, st)
+	}
 	if st.uid == self().uid && !self().privileged && s.systems.of(st).keepsModes { // it may have been widened just then
 		described.Denied |= uint8(^st.mode >> 6 & (unix.R_OK | unix.W_OK))
 	}

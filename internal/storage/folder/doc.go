@@ -3,6 +3,7 @@
 // A Pool has one server for each folder (pool.go). A server is one goroutine, which takes the chip's messages in order (server.go).
 //
 //	what the chip is told   listing.go, notices.go, watch.go, fetch.go, programs.go
+//	which file is meant     place.go, mounts.go, traits.go, case.go, twins.go
 //	what it changes         change.go, names.go, bytes.go, attributes.go, override.go
 //	when that goes wrong    conflict.go, refuge.go
 //	exactly once            ledger.go, sync.go, replay.go

@@ -34,6 +34,7 @@ type directory struct {
 	subdirs map[string]bool
 	// covered says that inotify reports its changes.
 	covered bool
+	casing  casing
 	// lost says that it could not be read after an event, so that any of its names may have changed.
 	lost bool
 	// disowned says that the chip has been told so since its last List.
@@ -90,6 +91,7 @@ func (s *server) remember(d *directory, name string, told summary) {
 	was := d.told[name]
 	watched := was.isSingle() && was.id == told.id && !d.unwatched[name]
 	d.forget(name)
+	s.noteLastName(d, name, told.id)
 	if d.told[name] = told; told.isSingle() && !watched {
 		d.unwatched[name] = true
 	}
@@ -194,8 +196,18 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
+	listed := names
+	if l.Folds = s.learnCase(d, dir, names); l.Folds && !everyName {
+		if listed, err = readNames(dir); err != nil {
+			return l, err
+		}
+		slices.Sort(listed)
+	}
 	for _, name := range names {
-		entry, changed, err := s.compareName(d, dir, name, sc)
+		entry, changed, err := foldermsg.Entry{}, false, error(unix.ENOENT)
+		if _, isListed := slices.BinarySearch(listed, name); isListed {
+			entry, changed, err = s.compareName(d, dir, name, sc)
+		}
 		_, wasThere := d.told[name]
 		switch {
 		case err == unix.ENOENT && !l.Whole && (wasThere || sc.all):
@@ -241,8 +253,10 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 	if err != nil {
 		return e, false, err
 	}
-	if st.isDevice() || s.guard.hides(dir, name, st) {
+	if s.guard.hides(dir, name, st) {
 		return e, false, unix.ENOENT
+	} else if err := s.checkNoTwin(place{dir: dir, name: name, found: st}, d.path); err != nil {
+		return e, false, err
 	}
 	if st.isRegular() && st.size() <= sc.rereadUpTo {
 		// One file's error is not its directory's. It is fetched anew, and only a job that wants it gets the error.

@@ -26,13 +26,16 @@ type mountTable struct {
 	// repeats has the mounts of file systems that an earlier one has too.
 	repeats map[uint64]bool
 	view    foldermsg.View
+	// byID has the top's own too. wasWritable says that some view has not been ReadOnly.
+	byID        map[uint64]mount
+	wasWritable bool
 }
 
 type mount struct {
 	id, parent uint64
 	// path is from the folder's top, and root from that of the file system.
 	device, root, path string
-	readOnly           bool
+	readOnly, noExec   bool
 }
 
 // OpenMounts returns what tells another process of this one's mounts, and keeps them, or nil. It is kept from Go's poller, which would use up the news of a change.
@@ -61,7 +64,11 @@ func (t *mountTable) update(top file) bool {
 	if t.current = err == nil; err != nil {
 		return false
 	}
-	if t.view = viewOf(top, own, now); slices.Equal(now, t.beneath) {
+	t.view, t.byID = viewOf(top, own, now), map[uint64]mount{own.id: own}
+	for _, m := range now {
+		t.byID[m.id] = m
+	}
+	if t.wasWritable = t.wasWritable || !t.view.ReadOnly; slices.Equal(now, t.beneath) {
 		return false
 	}
 	t.beneath, t.repeats = now, map[uint64]bool{}
@@ -89,7 +96,7 @@ func (t *mountTable) read(top file) (own mount, beneath []mount, _ error) {
 		id, _ := strconv.ParseUint(fields[0], 10, 64) // Linux wrote them
 		parent, _ := strconv.ParseUint(fields[1], 10, 64)
 		below, isBeneath := strings.CutPrefix(fields[4], prefix)
-		m := mount{id, parent, fields[2], fields[3], below, strings.HasPrefix(fields[5], "ro")}
+		m := mount{id, parent, fields[2], fields[3], below, strings.HasPrefix(fields[5], "ro"), strings.Contains(fields[5], "noexec")}
 		if id == top.mount {
 			own = m
 		} else if isBeneath {
@@ -138,8 +145,11 @@ func (s *server) noteMounts() {
 
 // isAlias reports whether a directory was reached through a bind mount, and so may have a second path in the folder. On the chip a
 // directory has only one, so it counts as another there.
-func (s *server) isAlias(st status) bool {
-	return st.isDir() && st.mount != s.top.mount && (st.id.Device == s.top.id.Device || s.mounts.repeats[st.mount])
+func (s *server) isAlias(st status) bool { return st.isDir() && s.isOnRepeat(st) }
+
+// isOnRepeat reports whether a file was reached by a further mount of some file system.
+func (s *server) isOnRepeat(st status) bool {
+	return st.mount != s.top.mount && (st.id.Device == s.top.id.Device || s.mounts.repeats[st.mount])
 }
 
 // isMirrored reports whether a change is of a directory that the chip also knows by another path.

@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"os"
+	"path"
 
 	"golang.org/x/sys/unix"
 
@@ -163,6 +164,7 @@ func (a *attempt) destroyed(st status) {
 	if st.isDir() || st.links == 1 {
 		a.dirty.remove(st)
 		delete(a.copies, st.id)
+		delete(a.lastNames, st.id)
 		delete(a.views, st.id)
 		delete(a.unlinked, st.id)
 		delete(a.dirs, st.id)
@@ -244,7 +246,10 @@ func (a *attempt) create(p place) error {
 	if err != nil {
 		return err
 	}
-	if a.result.Generation = a.generationOf(p, now); inherits {
+	if err := a.checkNoTwin(place{dir: p.dir, name: p.name, found: now}, path.Dir(p.path)); err != nil {
+		return err
+	}
+	if a.result.Generation, a.result.Device = a.generationOf(p, now), a.shownDevice(now); inherits {
 		a.result.Mode = now.mode
 	}
 	a.leave(a.nameOf(p), now, !now.isRegular() || now.size() == 0, now.mode == a.Mode)

@@ -221,9 +221,9 @@ func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error
 	} else if l.dir.lost {
 		l.names = nil
 	}
-	before := l.dir.own
+	before, folded := l.dir.own, l.dir.casing == foldedCase
 	listing, err := s.compare(l.dir, dir, l.scope)
-	return listing, listing.Whole || len(listing.Entries)+len(listing.Gone) > 0 || l.dir.own != before, err
+	return listing, listing.Whole || len(listing.Entries)+len(listing.Gone) > 0 || l.dir.own != before || listing.Folds != folded, err
 }
 
 // reportEvents reports all that inotify has told of until now.

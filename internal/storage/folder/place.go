@@ -64,6 +64,14 @@ func (s *server) chipID(st status) foldermsg.FileID {
 	return st.id
 }
 
+// shownDevice is the Device of a Stat. Like the top's id, it stays the same when the folder is replaced by a copy.
+func (s *server) shownDevice(st status) uint64 {
+	if st.id.Device == s.top.id.Device {
+		return s.folder.Top.Device
+	}
+	return st.id.Device
+}
+
 // A place is a name in an open directory, and what was found there. That of the top is "." in the top.
 type place struct {
 	dir        file
@@ -97,8 +105,6 @@ func (s *server) locate(path string) (place, error) {
 	case err != nil:
 	case s.guard.hides(dir, name, p.found):
 		err = errOwn
-	case p.found.isDevice():
-		err = errDevice
 	default:
 		return p, nil
 	}

@@ -123,6 +123,8 @@ type session struct {
 	// layered has the names of the files that were fetched from overlayfs, which were last looked at at sweptAt.
 	layered map[*directory]map[string]bool
 	sweptAt time.Time
+	// lastNames is as in twins.go.
+	lastNames map[foldermsg.FileID]event
 	// restless is as the chip was last told, and stories are for the report that is being made.
 	restless map[foldermsg.FileID]bool
 	stories  map[event]foldermsg.Story
@@ -173,7 +175,7 @@ func (s *server) run(ctx context.Context) error {
 		s.session = &session{
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1),
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{}, layered: map[*directory]map[string]bool{},
-			paths: map[foldermsg.FileID]int{}, restless: map[foldermsg.FileID]bool{}, stories: map[event]foldermsg.Story{},
+			lastNames: map[foldermsg.FileID]event{}, paths: map[foldermsg.FileID]int{}, restless: map[foldermsg.FileID]bool{}, stories: map[event]foldermsg.Story{},
 			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{}, packs: map[image.Hash]bool{},
 		}
@@ -478,6 +480,9 @@ func (s *server) serve(ctx context.Context, request any) error {
 		s.dropRemoved(m.Closed)
 		return s.hold(ctx, m)
 	case foldermsg.Probe:
+		if m.Parts {
+			return s.part(ctx, m)
+		}
 		return s.probe(ctx, m)
 	case foldermsg.Locate:
 		return s.trace(ctx, m)

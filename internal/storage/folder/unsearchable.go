@@ -34,7 +34,7 @@ func (s *server) bareNames(dir file) (entries []foldermsg.Entry, _ error) {
 			if !st.exists() { // the file system gives no types
 				return nil, unix.EACCES
 			}
-			if name := unix.ByteSliceToString(rest[nameAt:]); isName(name) && !st.isDevice() && !slices.Contains(s.guard.hidden[dir.dirID()], name) {
+			if name := unix.ByteSliceToString(rest[nameAt:]); isName(name) && !slices.Contains(s.guard.hidden[dir.dirID()], name) {
 				entries = append(entries, foldermsg.Entry{Name: name, Stat: foldermsg.Stat{ID: st.id, Mode: st.mode}})
 			}
 		}

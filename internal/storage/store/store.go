@@ -176,12 +176,13 @@ func (s Store) Probe() error {
 }
 
 // ChangedSince reports whether a file may have come or gone since then.
-func (s Store) ChangedSince(when time.Time) bool { return s.partChangedSince("objects", when) }
+func (s Store) ChangedSince(when time.Time) bool { return s.PartChangedSince("objects", when) }
 
 // UsersChangedSince does so for Users.
-func (s Store) UsersChangedSince(when time.Time) bool { return s.partChangedSince("users", when) }
+func (s Store) UsersChangedSince(when time.Time) bool { return s.PartChangedSince("users", when) }
 
-func (s Store) partChangedSince(part string, when time.Time) bool {
+// PartChangedSince is the same for any of its folders.
+func (s Store) PartChangedSince(part string, when time.Time) bool {
 	var st unix.Stat_t
 	return unix.Stat(s.path(part), &st) != nil || !stampOf(&st).settled(when)
 }

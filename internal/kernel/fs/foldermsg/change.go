@@ -190,6 +190,8 @@ type Result struct {
 	File, To State
 	// Generation is that of the file which a Create has made.
 	Generation Generation
+	// Device is that of the file which a Create has made, as in a Stat.
+	Device uint64
 	// Mode is that of the file which a Create has made under a default ACL, or 0.
 	Mode uint32
 	// Dirs are the versions in which a change of names has left the directories of File and To.

@@ -50,8 +50,14 @@ type Stat struct {
 	Shift Shift
 	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account, and may have Immutable.
 	Denied uint8
-	// ReadOnly says that W_OK is denied because the file system is read-only.
+	// ReadOnly says that W_OK is denied because the file system is read-only. A regular file has that among its Traits instead.
 	ReadOnly bool
+	// Traits are those of the name by which a regular file was found.
+	Traits Traits
+	// Device is the one that guests are shown, or 0 for the folder's. It is not that of the ID in a copy of the folder.
+	Device uint64
+	// Rdev is the number of a device's node.
+	Rdev uint64
 	// Foreign says that the account may not set its mode or its times.
 	Foreign bool
 	// Target is where a symbolic link points.
@@ -65,6 +71,20 @@ type Stat struct {
 	Holes int64
 	Gaps  Gaps
 }
+
+// Traits belong to one name of a file, and its other names may have others.
+type Traits uint8
+
+const (
+	// OnReadOnly and OnNoExec are the flags of the name's mount.
+	OnReadOnly Traits = abi.MS_RDONLY
+	OnNoExec   Traits = abi.MS_NOEXEC
+	// Layered says that a change by this name may part the file from its other names, as in a lower layer of overlayfs.
+	Layered Traits = 1 << 7
+)
+
+// MountFlags are those that mount(2) would have.
+func (t Traits) MountFlags() uint32 { return uint32(t & (OnReadOnly | OnNoExec)) }
 
 // Immutable says that W_OK is denied by chattr +i, which forbids every other change too.
 const Immutable = 1 << 3
@@ -214,6 +234,8 @@ type Listing struct {
 	Whole   bool
 	Entries []Entry // sorted by name
 	Gone    []string
+	// Folds says that the host takes no notice of the case of its names. Entries has each as the host lists it.
+	Folds bool
 	// Stories has those of its names that the server has seen removed, moved or written.
 	Stories map[string]Story
 	// More says that the next message is a Listing with more Entries or Gone of this one.
@@ -358,6 +380,8 @@ const (
 type Probe struct {
 	Question uint64
 	File     Target
+	// Parts asks instead that a Layered name be readied for a change. Errno is then ESTALE if it stands for another file.
+	Parts bool
 }
 
 // Probed answers Probe. Errno is ETXTBSY if it is.

@@ -1,0 +1,88 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"rookery/internal/harness/need"
+)
+
+func TestAWriteOnOverlayfsGoesToTheNameThatWasOpened(t *testing.T) {
+	t.Parallel()
+	const calls = `ls -l >/dev/null; echo one >a1; echo two >b1; echo new >>b2; chmod 600 b3; truncate -s 1 b4; mv b5 c5; echo new >c5; ln b6 c6; echo new >c6; ` +
+		`echo x >d; ln d e; echo y >e; grep . *; stat -c "%n %a" *`
+	expect(t, "the differences from Linux", inMountNamespace(t, `mkdir l linux; mount -t tmpfs none l; mkdir l/{lower,upper,work,upper2,work2}
+		for i in $(seq 6); do echo old >l/lower/a$i; ln l/lower/{a,b}$i; done
+		mount -t overlay none "a job" -o userxattr,lowerdir=l/lower,upperdir=l/upper,workdir=l/work
+		mount -t overlay none linux -o userxattr,lowerdir=l/lower,upperdir=l/upper2,workdir=l/work2
+		job '`+calls+`' >said; (cd linux; sh -ec '`+calls+`') | diff - said; diff -r linux "a job"`), "")
+}
+
+func TestEachPathOfAFileHasItsOwnMountsRights(t *testing.T) {
+	t.Parallel()
+	expect(t, "the output", inMountNamespace(t, `cd "a job"; mkdir source view; printf '#!/bin/sh\n' >source/f; chmod 755 source/f
+		mount --bind source view; mount -o remount,bind,ro,noexec view; cd ..
+		for first in source view; do
+			job "cat $first/f >/dev/null; echo '#' >>source/f; cmp source/f view/f; source/f; test -w source/f; mv source/f source/g; chmod 700 source/g; mv source/g source/f
+				for call in ': >view/f' 'chmod 0 view/f' 'truncate -s 0 view/f' 'touch view/f' 'test -w view/f' view/f; do (eval \"\$call\") 2>/dev/null && echo \$call; done; :"
+		done; cat "a job/source/f"; stat -c %a "a job/source/f"`), "#!/bin/sh\n#\n#\n700\n")
+}
+
+func TestAJobSeesTheHostsNumbersAndDevices(t *testing.T) {
+	t.Parallel()
+	expect(t, "the output", inMountNamespace(t, `cd "a job"; mkdir -p b/cache; mount -t tmpfs none b/cache; : >b/cache/kept; mknod node c 0 0; mknod b/gone c 0 0; cd ..
+		job 'echo >f; mkdir d b/cache/d; ln -s f l; echo >b/cache/new; stat -c %i f d l b/cache/new b/cache/kept >numbers
+			echo removed >t; exec 3<t; rm t; cat <&3 >u; cat u
+			stat -c %d b/cache b/cache/* | uniq | wc -l; rm -rf --one-file-system b 2>/dev/null || ls b b/cache; stat -c %F node'
+		cd "a job"; stat -c %i f d l b/cache/new b/cache/kept | diff - numbers`), "removed\n1\nb:\ncache\n\nb/cache:\nd\nkept\nnew\ncharacter special file\n")
+}
+
+// onFUSE runs a script as root, with mounts of its own. It is to mount "p", in which `$job` runs a program.
+func onFUSE(t *testing.T, script string) *session {
+	need.Root(t, "to mount")
+	if _, err := os.Stat("/dev/fuse"); err != nil {
+		t.Skip(err)
+	}
+	debian(t)
+	prelude := `mkdir p; trap 'cd /; umount -l "$top/p"' EXIT; top=$PWD; job="$rookery run --kernels 3 --image ` + imageName + ` --dir p --"; `
+	cmd := exec.CommandContext(within(t, 1), "unshare", "-m", "sh", "-ec", prelude+script)
+	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "rookery="+rookery(t).Path, "TMPDIR="+t.TempDir())
+	return begin(t, cmd)
+}
+
+func TestTwoFilesWithOneNumberAreNeverTakenForOne(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "bindfs")
+	expect(t, "the files", onFUSE(t, `for d in a b; do mkdir -p disk-$d both/$d; mount -t tmpfs none disk-$d; done; mkdir disk-a/top disk-a/spare disk-b/spare disk-b/top
+		for d in a b; do mount --bind disk-$d/top both/$d; echo $d >both/$d/file; done; bindfs --no-allow-other both p
+		$job sh -ec 'ln a/file a/link; mv a/link a/moved; cat a/*; rm a/moved'
+		$job sh -c 'cat a/file; echo x >>b/file' || echo $?; cat both/*/file`).ends(0, "one inode number"), "a\na\na\n125\na\nb\n")
+}
+
+func TestAFolderThatIgnoresCaseDoesSoForAJob(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "mkfs.exfat", "mount.exfat-fuse")
+	expect(t, "the output", onFUSE(t, `truncate -s 16M disk; mkfs.exfat disk >&2; loop=$(losetup -f --show disk); mount.exfat-fuse $loop p >&2; losetup -d $loop
+		mkdir p/Dir p/Empty; echo mine >p/Config.h; echo >p/Dir/Gone
+		$job sh -ec 'test ! -e other; cat config.h; echo more >>CONFIG.H; rm dir/gone; test ! -e Dir/Gone; mkdir New; echo 1 >new/a; echo 2 >>NEW/A
+			echo 3 >empty/b; cat empty/B; mv EMPTY/B dir/C; mkdir dir 2>/dev/null || find . | LC_ALL=C sort | xargs'
+		cat p/Config.h p/New/a`).ends(0), "mine\n3\n. ./Config.h ./Dir ./Dir/C ./Empty ./New ./New/a\nmine\nmore\n1\n2\n")
+}
+
+func TestAJobSeesNoLedgers(t *testing.T) {
+	t.Parallel()
+	expect(t, "the names", inMountNamespace(t, `mkdir "a job"/rookery-ledgers-{7,notes}; job '! mkdir rookery-ledgers-8 && ls' 2>/dev/null`), "rookery-ledgers-notes\n")
+}
+
+// The lost server lets go of the removed file, and a disk such as ext4 gives its number to the next.
+func TestANewFileNeverHasTheNumberOfOneThatIsOpen(t *testing.T) {
+	t.Parallel()
+	m := localMachine(t)
+	sh := m.shell(t, "--dir", t.TempDir())
+	sh.enter("exec 4<>a\n")
+	sh.do("echo 1 >&4; rm a")
+	m.killServer(sh)
+	expect(t, "the files with its number", sh.do("touch $(seq 50); stat -L -c %i /dev/fd/4 * | sort | uniq -d"), "")
+	sh.exits(0)
+}
