@@ -628,7 +628,7 @@ CHIP_CASE(isatty_follows_the_descriptor) {
 CHIP_CASE(a_lent_terminal_controls_no_session) {
     int master, slave;
     OK(openpty(&master, &slave, NULL, NULL, NULL));
-    int lent = OK(cap_derive(slave, CAP_READ));
+    int lent = OK(cap_derive(slave, CAP_READ | CAP_DERIVE));
     EXITS(CHILD(1, {
         OK(setsid());
         CHECK_ERR(ioctl(lent, TIOCSCTTY, 0), EPERM);
