@@ -10,6 +10,6 @@
 
 **Test** `TestAJobSeesTheHostsNumbersAndDevices`, `TestANewFileNeverHasTheNumberOfOneThatIsOpen`.
 
-**Cost** A round trip between kernels for each file that is made away from the gateway. COST
+**Cost** A round trip between kernels for each file that is made away from the gateway. On a crowded machine, 1,000 creates by `run --kernels 3` took a median of 0.93 s before and 1.16 s after on CPU 0, and 1.9 s and 2.4 s on the others. The three runs of each overlap, and other fixes are in the second binary too.
 
 **Left** `st_ctime` is that of the job's change until the next chip, which has that of the write-back. Linux cannot set one, and `stat` would have to wait for the host. So git may still read a file again that was written at the end of a second, and `git diff-index` may call it changed. An `O_TMPFILE` changes its number at its first link.
