@@ -119,6 +119,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [unmap.md](unmap.md): an unmap asks the holders, all at once.
 - [changing-alone.md](changing-alone.md): blocks of descriptors and loans of small ranges, which a kernel changes with no message.
 - [one-memory.md](one-memory.md): kernels that lend each other allowance, what happens when there is none, and a job's own limits.
+- [who-is-killed.md](who-is-killed.md): one rule for kills while hosts change, the steps to it, and its simulation. It is not built yet.
 - [revoke.md](revoke.md): a whole derivation tree has one home, so a revoke walks no chain.
 - [reference-counts.md](reference-counts.md): references to an open file are counted by generation.
 - [names-and-grants.md](names-and-grants.md): names in a directory are granted by suffix.
