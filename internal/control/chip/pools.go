@@ -21,8 +21,9 @@ import (
 
 const (
 	poolsEvery, poolsPatience = time.Second, 5 * time.Second
-	// Pools that are not the first are told again so often, in case a controller that no longer presides has had the last word.
-	poolsAgain = 30 * time.Second
+	// The pools are told again so often, whatever they are. Another controller may have presided for a while, unseen by this one,
+	// and have had the last word. Kernel 0 does nothing with pools that it has already.
+	poolsAgain = 5 * time.Second
 )
 
 // keepPools is for all of a controller's life. first says that the chip has just been made.
@@ -31,7 +32,7 @@ func (c *Chip) keepPools(ctx context.Context, st *controller.Controller, first b
 	var toldAt time.Time
 	founded, standingIn := c.firstPools(), !first
 	if first {
-		told = founded
+		told, toldAt = founded, time.Now()
 	}
 	memoryOf := func(host int) config.Bytes {
 		last, _ := st.Heard(host)
@@ -57,7 +58,7 @@ func (c *Chip) keepPools(ctx context.Context, st *controller.Controller, first b
 		if standingIn || layout.Version() > 0 || slices.ContainsFunc(heard, hasShrunk) {
 			pools, known = c.poolsOn(layout, away, memoryOf)
 		}
-		if !known || pools.Equal(told) && (told.Equal(founded) || time.Since(toldAt) < poolsAgain) {
+		if !known || pools.Equal(told) && time.Since(toldAt) < poolsAgain {
 			continue
 		}
 		told = message.Regroup{} // one that seems to have failed may have arrived
