@@ -12,6 +12,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
+	"rookery/internal/storage/hostfile"
 )
 
 func init() { commands = append(commands, dfCommand) }
@@ -24,7 +25,7 @@ func dfCommand() *cobra.Command {
 		row := func(what, dir, except string) {
 			var disk unix.Statfs_t
 			if unix.Statfs(dir, &disk) == nil {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", what, roughSize(diskUsage(dir, except)), roughSize(int64(disk.Bavail)*disk.Bsize), dir)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", what, roughSize(diskUsage(dir, except)), roughSize(int64(hostfile.Free(&disk))), dir)
 			}
 		}
 		row("state", c.State, string(c.Store))

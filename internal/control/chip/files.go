@@ -18,6 +18,7 @@ import (
 
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/replication/instance"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
@@ -187,7 +188,7 @@ func (f Files) ForFolders() store.ForFolders {
 	}
 	var disk unix.Statfs_t
 	_ = unix.Statfs(string(f.Store), &disk) // or else nothing is reserved
-	had := disk.Blocks * uint64(disk.Bsize)
+	had := hostfile.BytesIn(&disk, disk.Blocks)
 	text, _ := os.ReadFile(f.RoomFile())
 	if noted, err := strconv.ParseUint(string(text), 10, 64); err == nil {
 		had = min(had, noted)

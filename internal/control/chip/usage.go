@@ -11,6 +11,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/machine"
 	"rookery/internal/replication/instance"
+	"rookery/internal/storage/hostfile"
 )
 
 // HostUsage is what one host has for the chip, in bytes. Its Memory is what guests may use. That and what they use are zero
@@ -62,9 +63,9 @@ func (c *Chip) diskUsage() DiskUsage {
 	if unix.Statfs(c.State, &st) != nil || st.Blocks == 0 {
 		return DiskUsage{}
 	}
-	free := st.Bavail * uint64(st.Bsize)
+	free := hostfile.Free(&st)
 	const plenty = 1 << 30 // which spares the listing of every instance's folder
-	return DiskUsage{st.Blocks * uint64(st.Bsize), free, free < plenty && free < uint64(instance.Reserve(c.Instances()))}
+	return DiskUsage{hostfile.BytesIn(&st, st.Blocks), free, free < plenty && free < uint64(instance.Reserve(c.Instances()))}
 }
 
 // addUsage fills in what the kernels and the hosts have told of their room.

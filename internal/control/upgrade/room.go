@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/storage/hostfile"
 )
 
 // A chip on a full disk waits for room, for ever if need be. An upgrade has filled that disk itself, so it gives up instead.
@@ -27,7 +29,7 @@ func whileThereIsRoom(ctx context.Context, dir string) (context.Context, context
 			case <-time.After(roomLookEvery):
 			}
 			// Some file systems give no size.
-			if looks++; unix.Statfs(dir, &disk) != nil || disk.Blocks == 0 || disk.Bavail*uint64(disk.Bsize) >= leastRoom {
+			if looks++; unix.Statfs(dir, &disk) != nil || disk.Blocks == 0 || hostfile.Free(&disk) >= leastRoom {
 				looks = 0
 			}
 		}

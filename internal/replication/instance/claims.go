@@ -77,7 +77,7 @@ func freeIn(st *unix.Statfs_t, read bool) int64 {
 	if !read || st.Blocks == 0 {
 		return unknown
 	}
-	return int64(min(st.Bavail*uint64(st.Bsize), unknown))
+	return int64(min(hostfile.Free(st), unknown))
 }
 
 func (c *claims) Lacked(err error) bool { return hostfile.IsFull(err) }

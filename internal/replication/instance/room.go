@@ -61,7 +61,7 @@ func roomToStart(dir string, journalled int64) int64 {
 
 func hasRoom(dir string, need int64) bool {
 	var st unix.Statfs_t
-	if unix.Statfs(dir, &st) != nil || st.Blocks > 0 && st.Bavail*uint64(st.Bsize) < uint64(need) {
+	if unix.Statfs(dir, &st) != nil || st.Blocks > 0 && hostfile.Free(&st) < uint64(need) {
 		return false
 	}
 	return tryWriting(filepath.Join(dir, "room"), &injected) == nil // a quota shows only so

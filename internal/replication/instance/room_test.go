@@ -122,3 +122,11 @@ func TestASlowSyncEndsWithItsFault(t *testing.T) {
 		t.Fatal("the sync outlasts its fault")
 	}
 }
+
+// A Mac's shared folder says this of itself.
+func TestFreeRoomIsCountedInFragments(t *testing.T) {
+	disk := unix.Statfs_t{Bsize: 1 << 20, Frsize: 4 << 10, Blocks: 512, Bavail: 256}
+	if free := freeIn(&disk, true); free != 1<<20 {
+		t.Errorf("256 blocks of 4 KiB are taken for %d bytes", free)
+	}
+}

@@ -91,7 +91,7 @@ func (t *tenancy) folder() string { return filepath.Dir(t.chip.Dir(0)) + "/" }
 func (t *tenancy) measure() (size, free int64) {
 	var st unix.Statfs_t
 	_ = unix.Statfs(t.folder(), &st) // a disk that does not say is never short
-	return int64(st.Blocks) * int64(st.Bsize), int64(st.Bavail) * int64(st.Bsize)
+	return int64(hostfile.BytesIn(&st, st.Blocks)), int64(hostfile.Free(&st))
 }
 
 func (t *tenancy) room() int64 {

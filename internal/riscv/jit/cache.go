@@ -206,7 +206,7 @@ func makeRoom(dir string, size int64) bool {
 		} else if limit := tmpfsLimit.Load(); disk.Type == unix.TMPFS_MAGIC && limit != 0 && held+size > limit {
 			return false
 		}
-		return disk.Blocks == 0 || held+size <= (int64(disk.Bavail)*disk.Bsize+held)/4
+		return disk.Blocks == 0 || held+size <= (int64(hostfile.Free(&disk))+held)/4
 	}
 	if fits() {
 		return true

@@ -432,7 +432,7 @@ func (s Store) namelessFile(size int64) *os.File {
 
 func namelessFileIn(dir string, size int64) *os.File {
 	var disk unix.Statfs_t
-	if unix.Statfs(dir, &disk) != nil || disk.Type == unix.TMPFS_MAGIC || int64(disk.Bavail)*disk.Bsize < plenty+size {
+	if unix.Statfs(dir, &disk) != nil || disk.Type == unix.TMPFS_MAGIC || int64(hostfile.Free(&disk)) < plenty+size {
 		return nil
 	}
 	f, err := os.OpenFile(dir, os.O_RDWR|unix.O_TMPFILE, 0o600)

@@ -140,7 +140,7 @@ func (s Store) Room() uint64 {
 	if disk.Files > 0 {
 		blocks = min(blocks, uint64(float64(disk.Blocks)*float64(disk.Ffree)/float64(disk.Files)))
 	}
-	return blocks * uint64(disk.Bsize)
+	return hostfile.BytesIn(&disk, blocks)
 }
 
 // A watchedReader notes whether its source has failed, and stops when the store's room is below a floor.

@@ -193,7 +193,7 @@ func (p Spare) measure() func(size int64) int64 {
 	var disk unix.Statfs_t
 	var least int64
 	if unix.Statfs(string(p), &disk) == nil && disk.Files > 0 {
-		least = int64(disk.Bavail) * disk.Bsize / int64(max(disk.Ffree, 1))
+		least = int64(hostfile.Free(&disk)) / int64(max(disk.Ffree, 1))
 	}
 	return func(size int64) int64 { return max(least, (size+blockSize-1)&^(blockSize-1)) }
 }
@@ -223,7 +223,7 @@ func (p Spare) makeRoom(need int64, wanted []image.Hash, evict eviction) int64 {
 	if unix.Statfs(string(p), &disk) != nil || disk.Blocks == 0 {
 		return need
 	}
-	free, held := int64(disk.Bavail)*disk.Bsize, int64(0)
+	free, held := int64(hostfile.Free(&disk)), int64(0)
 	ledger, _ := os.ReadFile(Store(p).path("ledger"))
 	for ; len(ledger) >= 8; ledger = ledger[8:] {
 		held += int64(binary.LittleEndian.Uint64(ledger))

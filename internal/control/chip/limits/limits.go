@@ -14,6 +14,7 @@ import (
 
 	"rookery/internal/control/chip/config"
 	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
 )
 
 // Check fails, with the remedies, if this host cannot start its share of a chip.
@@ -147,7 +148,7 @@ func CheckDisk(dir string) error {
 	if os.Getuid() == 0 {
 		free = fs.Bfree
 	}
-	if free*uint64(fs.Bsize) < leastDisk || fs.Files > 0 && fs.Ffree == 0 {
+	if hostfile.BytesIn(&fs, free) < leastDisk || fs.Files > 0 && fs.Ffree == 0 {
 		return fmt.Errorf("the disk that holds %s is full (no space left on device): make room, or keep the chip's state on another", dir)
 	}
 	return nil

@@ -61,7 +61,7 @@ func (d *Dir) KeepBinary() error {
 	}
 	// On a small disk the room is worth more to the logs: the program can be built again from its source, and they cannot.
 	const largestShare = 8
-	if uint64(info.Size())*largestShare > disk.Bavail*uint64(disk.Bsize) {
+	if uint64(info.Size())*largestShare > hostfile.Free(&disk) {
 		return nil
 	}
 	// Chips of one version share a copy where they can, which saves writing and syncing it for each.
