@@ -75,7 +75,7 @@ Both exist now, and already guard a kernel whose instance alone has died, which 
 | qa2 | A guest dies for taking again what it had before a removal | A: its cohort still fits the old pool | 3 |
 | qa3 | A guest dies as it moves within an heir | A: the promise is the job's, not a kernel's | 3 |
 | qa4 | `hosts add` puts three reservations on one host | A, and C for the excess | 2, 3 |
-| qa7 | Margins made for a large host fill a small one | A counts no margins. They follow the share | 2 |
+| qa7 | Margins made for a large host fill a small one | A counts no margins. They follow the share | 0, 2 |
 | qa8 | Idle stand-ins shrink the pool, and a guest dies | B | 6 |
 | qa9 | A guest waits on a stand-in while its slow host is empty | B and C. With no disk, D | 6, 7 |
 | ma2 | An unsaved kernel is never handed back | D. With B and C nobody waits for that where there is a disk | 7 |
@@ -98,11 +98,11 @@ Each lands alone, with its test, and leaves the chip no worse.
 
 | step | what comes | what goes |
 |--:|---|---|
-| 0 | **Built.** Room is counted in one unit. The pools are told every 5 s, whatever they are | `told.Equal(founded)` |
+| 0 | **Built.** Room is counted in one unit. The pools are told every 5 s, whatever they are. Margins follow the share | `told.Equal(founded)` |
 | 1 | The simulation below, with today's failures listed as expected | |
-| 2 | First the brake of C, since all that follows makes debts: an input that says the host can take no more pages, heeded in `AwaitSolvency`. Then `Holding` says what the job's limit is. A pure function, `beyondPromise`, in a file of its own, picks the victims. With none, `conclude` calls `Overdraw` for what is wanted. Margins, `keptFromFiles`, `MostBuffered`, `MostOutput` and `UnderWay` follow `ShareOf` | `withoutMargins`; a kill for a margin |
+| 2 | First the brake of C, since all that follows makes debts: an input that says the host can take no more pages, heeded in `AwaitSolvency`. Then `Holding` says what the job's limit is. A pure function, `beyondPromise`, in a file of its own, picks the victims. With none, `conclude` calls `Overdraw` for what is wanted. `keptFromFiles`, `MostBuffered`, `MostOutput` and `UnderWay` follow `ShareOf` | `withoutMargins`; a kill for a margin |
 | 3 | `Account` has the version of its birth, and `Node` the list of versions. The last pass before a kill asks every kernel that shares a pool with this one in any of them, for bytes by cohort. `Advance` checks a move against them | `assurance`, `Excused` in three packages, and the limit of `Overdraw`. `Pardon` becomes the eighth that A leaves |
-| 4 | A dormant job has what it uses, and is reminded like any other | `Reservation.peak` as the amount |
+| 4 | A dormant job has what it uses, and is reminded like any other. If all that have memory are dormant or parked, the first that is parked gets its whole limit, and the excess is a debt. Without that, and so before step 2, a job that wants its peak again would hang a pipeline | `Reservation.peak` as the amount |
 | 5 | Long calls wait between pieces while their job is parked. The balancer keeps a job with a limit in its anchor's pool, unless another's dispatcher has room that nobody has claimed | |
 | 6 | Pools that follow only the members. Where kernels run is still told, for the queue's cores alone, and makes no version | `IsStranger`, `LeftBehind`, `ownPool`, `Crowded`, `crowdedGap`, the `away` of `poolsOn`, and `leader.standStill` for a kernel that is loaded |
 | 7 | A hand-back that needs no checkpoint: the own instance replays as a warm standby. An ailing host gets back a kernel whose stand-in is full. `FileCensus.Saved` and `replaceDamaged` stop waiting for a hopeless checkpoint too | the wait for `v.wanted` |

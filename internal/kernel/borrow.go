@@ -198,7 +198,7 @@ func (b *borrower) conclude(n *node.Node) {
 }
 
 // withoutMargins is how much this kernel could have if the others kept no more than they use, or 0 if the pool has no kernel
-// that is away. Those bring margins that were made for another pool, and would leave its own guests less than they had.
+// that is away. Those keep margins too, and would leave its own guests less than they had.
 func withoutMargins(n *node.Node, charged uint64) uint64 {
 	if !slices.ContainsFunc(n.Pool(), n.Pools.Away.Has) {
 		return 0

@@ -16,6 +16,11 @@ import (
 
 // onTwoHosts runs a guest on two pools of two kernels each. meanwhile may send new pools.
 func onTwoHosts(t *testing.T, share uint64, args string, meanwhile func(*sim.Chip, func(message.Regroup)) error) {
+	onTwoHostsAfter(t, nil, share, args, meanwhile)
+}
+
+// onTwoHostsAfter first gives the chip other pools, unless they are nil.
+func onTwoHostsAfter(t *testing.T, first *message.Regroup, share uint64, args string, meanwhile func(*sim.Chip, func(message.Regroup)) error) {
 	const kernels = 4
 	guest := compile(t, "testdata/greed.c")
 	config := guest.config(kernels, 0)
@@ -26,6 +31,10 @@ func onTwoHosts(t *testing.T, share uint64, args string, meanwhile func(*sim.Chi
 		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factoryOf(config)})
 		defer chip.Close()
 		steward, err := chip.Attach(0, sim.AnyInstance)
+		if err == nil && first != nil {
+			steward.Send(codec.Append(nil, *first))
+			err = chip.RunFor(time.Second)
+		}
 		if err != nil {
 			return err
 		}
@@ -48,6 +57,13 @@ func onTwoHosts(t *testing.T, share uint64, args string, meanwhile func(*sim.Chi
 func TestAMoveToAFullHostIsRefused(t *testing.T) {
 	t.Parallel()
 	onTwoHosts(t, 4<<20, "move_in 5", nil)
+}
+
+// The margins that the founders' shares call for would take all of the new pool.
+func TestASmallNewHostHasSmallMargins(t *testing.T) {
+	t.Parallel()
+	const large, small = 64 << 20, 6 << 20
+	onTwoHostsAfter(t, &message.Regroup{Of: []int{2, 2, 1, 1}, Shares: []uint64{small, small, large, large}}, large, "use 8", nil)
 }
 
 func TestAHostThatFilesHaveOverdrawnRunsSmallProcesses(t *testing.T) {

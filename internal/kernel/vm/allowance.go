@@ -20,7 +20,7 @@ type allowance struct {
 	collecting bool
 	// ownPool is that of the kernel's own host, as it last was there.
 	ownPool pool
-	// margin is what a kernel keeps for page faults, which cannot be refused. It borrows when it has less.
+	// margin is what a kernel keeps for page faults, which cannot be refused. It borrows when it has less. It follows the present share.
 	margin uint64
 	// mark is the Used above which the kernel must look at its memory, and step how far ahead of Used that may be, or 0.
 	mark, step uint64
@@ -51,10 +51,12 @@ const (
 )
 
 func firstAllowance(core *node.Core) allowance {
-	a := allowance{bytes: core.Share, margin: min(core.Share/16, mostMargin)}
+	a := allowance{bytes: core.Share, margin: marginFor(core.Share)}
 	a.mark = min(core.Memory, core.FirstAllowance()-a.margin)
 	return a
 }
+
+func marginFor(share uint64) uint64 { return min(share/16, mostMargin) }
 
 // Pooled reports whether the kernel can borrow.
 func (m *Memory) Pooled() bool { return m.node.Self().Share != 0 }

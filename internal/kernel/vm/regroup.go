@@ -45,6 +45,7 @@ func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 		shared, _ := s.SharedWeight(files)
 		s.assurance.regroup(before, after, a.bytes+2*a.margin, s.Proportional()+shared) // it may have been about to borrow
 	}
+	a.margin = marginFor(share)
 	a.bytes = max(share, m.Charged()+m.expected+2*a.margin)
 	a.debt, a.dryUntil, a.latecomer = a.bytes-share, 0, true // a pass that is under way proves nothing
 	if failpoint.On(failpoint.ForgetShareDebt) {
