@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -121,4 +122,20 @@ func TestAnIdlePageKeepsInTouch(t *testing.T) {
 	if !eventually(func() bool { return sent.Load() > before+aCall }) {
 		t.Error("it has not called again")
 	}
+}
+
+func TestUpFromOutsideLeavesTheClaimToTheOneHost(t *testing.T) {
+	t.Parallel()
+	root, address := t.TempDir(), freeAddress(t)
+	must(0, os.WriteFile(root+"/chip.toml", fmt.Append(nil, equalCores(3), hostEntry(0, address)), 0o600))(t)
+	own, laptop := rookery(t).With("ROOKERY_HOME", root+"/store"), rookery(t).With("ROOKERY_HOME", laptopStore(t))
+	host := begin(t, own.Command(within(t, 1), "host", "--state", root+"/state", "--chip", root+"/chip.toml", "--name", "h0", "--image", smallImage(t), "--durability", "crash"))
+	host.awaitSaid("ready")
+	outside := func(command string, args ...string) {
+		run(t, laptop.Command(within(t, 1), append([]string{command, "--connect", address, "--key", root + "/chip.toml.key"}, args...)...))
+	}
+	outside("exec", "--dir", folderWith(t, "seq 9999 >f"), "cat", "f") // which leaves a file in its store
+	outside("up")
+	run(t, own.Command(within(t, 1), "down", "--state", root+"/state"))
+	host.ends(0)
 }

@@ -169,3 +169,15 @@ func TestAVisitorWithANetworkKeepsThatOfItsJob(t *testing.T) {
 	outer.enter("\n")
 	outer.ends(0)
 }
+
+func TestADetachedJobsGatewayNeedsNoKeyFile(t *testing.T) {
+	t.Parallel()
+	m, hello := remoteMachine(t), serveTCP(t, greetTCP)
+	cmd := m.client(t, false, "exec", "--detach", "--allow-net", hello, "bash", "-c", "cat <"+bashAddress(hello))
+	at := slices.Index(cmd.Args, "--key") + 1
+	key := must(os.Open(cmd.Args[at]))(t)
+	defer key.Close()
+	cmd.ExtraFiles, cmd.Args[at] = []*os.File{key}, "/dev/fd/3"
+	id := strings.TrimSpace(run(t, cmd))
+	waitUntil(t, "the connection", func() bool { return run(t, on(t, m.chip, "logs", id)) == "hello" })
+}

@@ -279,7 +279,7 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	}
 	if job.Detach && result.ID != 0 {
 		if job.Network != nil {
-			if failure := leaveGateway(f.state, result.ID, job.Network); failure != nil {
+			if failure := leaveGateway(c, result.ID, job.Network); failure != nil {
 				err = errors.Join(err, fmt.Errorf("job %d has started, but has no network until `rookery attach`: %w", result.ID, failure))
 			}
 		}

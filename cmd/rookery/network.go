@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -15,8 +14,8 @@ import (
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/client"
 	"rookery/internal/control/gateway"
+	"rookery/internal/kernel/ipc/socket/netmsg"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/storage/hostfile"
 )
 
 func init() { commands = append(commands, gatewayCommand) }
@@ -58,13 +57,23 @@ const (
 	firstExtraFile = 3
 )
 
-// gatewayCommand serves a detached job. It has the rules on stdin, and the published ports as extra files.
+// A gatewayBrief is on the stdin of gatewayCommand.
+type gatewayBrief struct {
+	Chip  chip.Brief
+	Job   message.JobID
+	Rules netmsg.Rules
+}
+
+// gatewayCommand serves a detached job. It has the published ports as extra files. Its arguments are only for those who list processes.
 func gatewayCommand() *cobra.Command {
-	return onJob(&cobra.Command{Use: gatewayName + " ID", Hidden: true}, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
-		g := new(gateway.Gateway)
-		if err := json.NewDecoder(os.Stdin).Decode(&g.Rules); err != nil {
+	return &cobra.Command{Use: gatewayName + " STATE ID", Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error {
+		var brief gatewayBrief
+		if err := json.NewDecoder(os.Stdin).Decode(&brief); err != nil {
 			return err
 		}
+		c, g := brief.Chip.Open(), &gateway.Gateway{Rules: brief.Rules}
+		ctx, stop := watch(cmd.Context(), c, nil)
+		defer stop()
 		for i := range g.Rules.Published {
 			l, err := net.FileListener(os.NewFile(uintptr(firstExtraFile+i), "port"))
 			if err != nil {
@@ -72,24 +81,17 @@ func gatewayCommand() *cobra.Command {
 			}
 			g.Listeners = append(g.Listeners, l.(*net.TCPListener))
 		}
-		return client.ServeNetwork(ctx, c, id, g)
-	})
+		return client.ServeNetwork(ctx, c, brief.Job, g)
+	}}
 }
 
 // leaveGateway hands a detached job's gateway to a process that outlives this one.
-func leaveGateway(state *stateFlag, id message.JobID, g *gateway.Gateway) error {
+func leaveGateway(c *chip.Chip, id message.JobID, g *gateway.Gateway) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	flags, path := []string{"--state"}, state.dir
-	if state.address != "" {
-		flags, path = []string{"--connect", state.address, "--key"}, state.key
-	}
-	if path, err = hostfile.Abs(path); err != nil {
-		return err
-	}
-	cmd := exec.Command(self, append(append([]string{gatewayName}, flags...), path, fmt.Sprint(id))...)
+	cmd := exec.Command(self, gatewayName, c.State, fmt.Sprint(id))
 	cmd.Dir, cmd.SysProcAttr = "/", &syscall.SysProcAttr{Setsid: true}
 	for _, l := range g.Listeners {
 		file, err := l.File()
@@ -108,5 +110,5 @@ func leaveGateway(state *stateFlag, id message.JobID, g *gateway.Gateway) error 
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	return json.NewEncoder(stdin).Encode(g.Rules)
+	return json.NewEncoder(stdin).Encode(gatewayBrief{c.Brief(), id, g.Rules})
 }

@@ -19,9 +19,12 @@ import (
 // A copy of a file of a job or of the image is checked when it is used, and most never are. So `up` has each host read its own back, as the instances do their logs.
 
 // verifyCopies is for a chip that is ready. Like Ready, it waits for as long as a fault lasts.
-func (c *Chip) verifyCopies(ctx context.Context) (err error) {
+func (c *Chip) verifyCopies(ctx context.Context) error { return c.whenReachable(ctx, mendCopies) }
+
+// whenReachable has every host do a check of the chip's files, and waits for those that are away.
+func (c *Chip) whenReachable(ctx context.Context, check verb) (err error) {
 	stopped := wait.Until(ctx, func() bool {
-		if err = c.everywhere(ctx, mendCopies, c.All()); !isUnreachable(err) {
+		if err = c.everywhere(ctx, check, c.All()); !isUnreachable(err) {
 			return true
 		}
 		err = c.Ready(ctx)

@@ -39,8 +39,8 @@ const (
 	listenerFD = 3
 )
 
-// A chipBrief is in the standard input of a process that outlives its starter. It has the key, so it is never in a file.
-type chipBrief struct {
+// A Brief is in the standard input of a process that outlives its starter. It has the key, so it is never in a file.
+type Brief struct {
 	State        string
 	Dir          statedir.Dir
 	Entry        int
@@ -48,11 +48,13 @@ type chipBrief struct {
 	Decrees      []members.Decree
 }
 
-func (c *Chip) brief() chipBrief {
-	return chipBrief{c.State, c.Dir, c.Entry, c.EntryAddress, c.Membership().Decrees()}
+// Brief lets such a process reach the chip as this one does, whatever becomes of the key's file.
+func (c *Chip) Brief() Brief {
+	return Brief{c.State, c.Dir, c.Entry, c.EntryAddress, c.Membership().Decrees()}
 }
 
-func (b chipBrief) open() *Chip {
+// Open is for that process.
+func (b Brief) Open() *Chip {
 	c := &Chip{Dir: b.Dir}
 	c.State, c.Entry, c.EntryAddress = b.State, b.Entry, b.EntryAddress
 	c.Instances().Knowing(b.Decrees)
@@ -67,7 +69,7 @@ func readBrief(brief any) error {
 }
 
 type backgroundBrief struct {
-	Chip chipBrief
+	Chip Brief
 	Site string
 }
 
@@ -151,7 +153,7 @@ func (c *Chip) launchBackground(site folderSite, listener *net.UnixListener) err
 		return err
 	}
 	defer socket.Close()
-	return launchDetached([]string{process.FoldersCommand, c.State, process.BackgroundFlag}, site.process().Log(), socket, backgroundBrief{c.brief(), site.dir})
+	return launchDetached([]string{process.FoldersCommand, c.State, process.BackgroundFlag}, site.process().Log(), socket, backgroundBrief{c.Brief(), site.dir})
 }
 
 // launchDetached starts a process in a session of its own, which is to call readBrief.
@@ -188,7 +190,7 @@ func serveInBackground(ctx context.Context) error {
 	if err := readBrief(&brief); err != nil {
 		return err
 	}
-	c, site := brief.Chip.open(), siteIn(brief.Site)
+	c, site := brief.Chip.Open(), siteIn(brief.Site)
 	inherited := os.NewFile(listenerFD, "the server's socket")
 	listener, err := net.FileListener(inherited)
 	if inherited.Close(); err != nil {

@@ -15,13 +15,13 @@ import (
 // A lock keeper (package folder) belongs to no supervisor and to no session, so that it outlives whatever ends its folder's server.
 
 type keeperBrief struct {
-	Chip    chipBrief
+	Chip    Brief
 	Keeping folder.Keeping
 }
 
 // startKeeper is folder.Config's.
 func (c *Chip) startKeeper(k folder.Keeping, listener *os.File) error {
-	return launchDetached([]string{process.LocksCommand, k.Ledger}, os.DevNull, listener, keeperBrief{c.brief(), k})
+	return launchDetached([]string{process.LocksCommand, k.Ledger}, os.DevNull, listener, keeperBrief{c.Brief(), k})
 }
 
 // keepLocks is the life of a lock keeper.
@@ -30,7 +30,7 @@ func keepLocks() error {
 	if err := readBrief(&brief); err != nil {
 		return err
 	}
-	c, heard := brief.Chip.open(), time.Now()
+	c, heard := brief.Chip.Open(), time.Now()
 	brief.Keeping.Keep(os.NewFile(listenerFD, "the keeper's socket"), func() bool {
 		if hostfile.IsGone(c.State) || !c.IsOutside() && (!c.IsDescribed() || c.CheckSame() != nil) {
 			return false

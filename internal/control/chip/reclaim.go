@@ -22,6 +22,8 @@ var errUnsurveyed = errors.New("the kernels have not all told which files they n
 func (c *Chip) verifyClaim(ctx context.Context) error {
 	if len(c.Hosts) > 1 {
 		return nil
+	} else if c.IsOutside() { // the store and the instances are the host's
+		return c.whenReachable(ctx, checkClaim)
 	}
 	unclaimed, err := c.findNeeds(ctx)
 	for ; errors.Is(err, errUnsurveyed) && wait.Sleep(ctx, time.Second/4); unclaimed, err = c.findNeeds(ctx) {

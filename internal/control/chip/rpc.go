@@ -91,6 +91,7 @@ const (
 	listTrees   verb = "list trees"
 	stock       verb = "stock"
 	mendCopies  verb = "mend copies"
+	checkClaim  verb = "check claim"
 	stamps      verb = "stamps"
 	keepStamps  verb = "keep stamps"
 	dropStamps  verb = "drop stamps"
@@ -200,6 +201,8 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 		return o, os.RemoveAll(c.ownStampsPath())
 	case mendCopies:
 		return o, c.Files().mendCopies(ctx)
+	case checkClaim:
+		return o, c.verifyClaim(ctx)
 	case stock:
 		return o, c.Files().stockUp(ctx)
 	case look:
