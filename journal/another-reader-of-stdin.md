@@ -58,7 +58,7 @@ The allowance is gone. Every read waits, until the client finds that no other pr
 
 That is no proof. A process in another pid namespace, or another user's in another session, is not seen. A wrapper goes on if it alone is signalled, and a pipe can be opened through `/proc`.
 The old guard stays for those, and gives 125. To end them too, `pace.hurries` returns false, and every input costs what the rows with a rival do below.
-A job whose client is lost still reads on in what it was sent, as before.
+A job whose client was lost still read on in what it was sent. That [has since ended](a-displaced-client.md).
 
 | also judged by reading | verdict |
 |---|---|

@@ -51,13 +51,13 @@ func TestAttachGoesOnInTheSameFile(t *testing.T) {
 	write()
 	expect(t, "with a file that has been put back", begin(t, reading(open("input"), on(t, chip, "attach", "j"))).ends(0), text)
 
-	// Another file follows, even if it has the number of the first.
+	// Another file follows, even if it has the number of the first. This process could have read the rest of that, which the job was sent.
 	onHost(t, dir, "seq 3 >small")
 	small := open("small")
 	lose(small, "exec", "--name", "j", "sh", "-c", "head -c 4; "+awaitGo+"; head -c 2")
 	small.Close()
 	onHost(t, dir, "rm small; sleep 0.05; seq 7 12 >small")
-	expect(t, "with another file", attach(open("small")).ends(0), "1\n2\n3\n")
+	expect(t, "with another file", attach(open("small")).ends(125, "another program may have read"), "1\n2\n3\n")
 }
 
 func TestAttachLeavesTheOffsetOfALoopAlone(t *testing.T) {

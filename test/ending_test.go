@@ -167,7 +167,7 @@ func TestInputIsNotSkippedAfterAnotherWasJoinedOn(t *testing.T) {
 	must(0, os.WriteFile(input, []byte(counted(1000000)), 0o644))(t)
 	withFile := func(command string, args ...string) *session {
 		cmd, file := on(t, chip, command, args...), must(os.Open(input))(t)
-		defer file.Close()
+		t.Cleanup(func() { file.Close() }) // so this process could have read what the first client sent ahead
 		cmd.Stdin = file
 		return begin(t, cmd)
 	}
@@ -182,7 +182,7 @@ func TestInputIsNotSkippedAfterAnotherWasJoinedOn(t *testing.T) {
 	second := begin(t, on(t, chip, "attach", id))
 	second.enter("other\n")
 	lose(second, "joined")
-	expect(t, "the output", withFile("attach", id).ends(0, "from an earlier client"), "begun\njoined\n1000000\n")
+	expect(t, "the output", withFile("attach", id).ends(125, "another program may have read", "from an earlier client"), "begun\njoined\n1000000\n")
 }
 
 func TestTheLastStageOfALogIsWholeOnATerminal(t *testing.T) {

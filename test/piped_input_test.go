@@ -99,12 +99,12 @@ func TestAttachGoesOnInTheSamePipe(t *testing.T) {
 	chip, text := up(t, 3), counted(300000)
 	for _, killed := range []bool{true, false} {
 		pipe := pipeOf(t, text)
-		first := begin(t, reading(pipe, on(t, chip, "exec", "sh", "-c", "head -c 4; "+awaitGo+"; head -c 6; touch /tmp/read; head -c 999990")))
+		first := begin(t, reading(pipe, on(t, chip, "exec", "sh", "-c", "head -c 4; "+awaitGo+"; touch /tmp/reading; head -c 6; head -c 999990")))
 		first.await("2\n")
-		if killed { // and the job reads on in what it was sent
+		if killed { // and the job reads on, which waits for the next
 			must(0, first.cmd.Process.Kill())(t)
 		}
-		run(t, on(t, chip, "exec", "sh", "-c", "if $0; then touch /tmp/go; until rm /tmp/read 2>/dev/null; do sleep 0.02; done; fi", fmt.Sprint(killed)))
+		run(t, on(t, chip, "exec", "sh", "-c", "if $0; then touch /tmp/go; until rm /tmp/reading 2>/dev/null; do sleep 0.02; done; fi", fmt.Sprint(killed)))
 		second := begin(t, reading(pipe, on(t, chip, "attach", jobsOf(t, chip)[0].ID.String())))
 		_ = first.cmd.Wait()
 		if !killed {

@@ -14,6 +14,7 @@ import (
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/archive"
+	"rookery/internal/storage/folder"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -48,8 +49,8 @@ func (c *collector) checkPlaces() error {
 	return nil
 }
 
-// placeOf returns the real path at which a folder is now. A link on its old path is not followed, since a job may have made that.
-func (c *collector) placeOf(f *archive.Folder) (real, given string, err error) {
+// givenFor is empty unless the user has said where a folder is now.
+func (c *collector) givenFor(f *archive.Folder) (given string) {
 	if c.isJobFolder(f) {
 		given = c.job.Dir
 	}
@@ -58,7 +59,12 @@ func (c *collector) placeOf(f *archive.Folder) (real, given string, err error) {
 			given = m.Host
 		}
 	}
-	if given == "" {
+	return given
+}
+
+// placeOf returns the real path at which a folder is now. A link on its old path is not followed, since a job may have made that.
+func (c *collector) placeOf(f *archive.Folder) (real, given string, err error) {
+	if given = c.givenFor(f); given == "" {
 		return string(f.HostPath), string(f.HostPath), nil
 	}
 	real, _, err = hostfile.Resolve(given)
@@ -73,6 +79,10 @@ func (c *collector) openTop() (top *os.File, real, given string, err error) {
 		return nil, "", "", err
 	}
 	top, err = hostfile.OpenReal(real, unix.O_PATH|unix.O_DIRECTORY)
+	if err == nil && c.givenFor(f) == "" && f.Journal.GetTop() != nil && !folder.IsTop(top, liveID(f.Journal.Top)) {
+		top.Close()
+		top, err = nil, fmt.Errorf("%s is another directory than the one that the job was given", real)
+	}
 	switch {
 	case err != nil && c.isJobFolder(f):
 		err = fmt.Errorf("the job's folder cannot be found (%w): say where it is with --dir", err)

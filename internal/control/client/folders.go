@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -64,9 +66,28 @@ func (s *session) openFolders() {
 		}
 		f := &hostFolder{mount: &s.start.Mounts[i], guest: cmp.Or(s.realPath(m.Guest), m.Guest)}
 		f.top, f.missing = s.openFolder(m.Dir, s.stranger && !m.ReadOnly) // a new job's have just been checked
+		if s.stranger && !s.redirected[m.Guest] && !s.isOwnFolder(f) {
+			f.top.Close()
+			f.top, f.missing = nil, errElsewhere
+		}
 		s.folders = append(s.folders, f)
 	}
 }
+
+// errElsewhere is why a client that attaches does not offer what it finds at the path of a job's folder.
+var errElsewhere = errors.New("it is on another machine, or has been replaced")
+
+// isOwnFolder is false if f may be any other directory than the one that the job was given.
+func (s *session) isOwnFolder(f *hostFolder) bool {
+	return s.start.Machine.Is(thisMachine()) && (f.top == nil || folder.IsTop(f.top, f.mount.Live.Top))
+}
+
+var thisMachine = sync.OnceValue(func() message.Machine {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // any of these may be missing
+	id, _ := os.ReadFile("/etc/machine-id")
+	name, _ := os.Hostname()
+	return message.Machine{Boot: crc32.ChecksumIEEE(boot), Name: crc32.ChecksumIEEE(append(id, name...))}
+})
 
 // shareFolders returns when all the job's folders have a server, and names them in its Start.
 func (s *session) shareFolders(ctx context.Context) error {
@@ -96,7 +117,12 @@ func (s *session) shareFolders(ctx context.Context) error {
 			offer.Sparse, offer.Program = s.chip.RootAccount(), s.emulatedProgram()
 		}
 		shared, err := s.chip.ShareFolder(ctx, way.top, offer, s.reports.Add)
-		if err == folder.ErrNotServed {
+		if err == folder.ErrNotServed && f.missing == errElsewhere {
+			if s.job.Say != nil {
+				s.job.Say(s.missingError(f).Error() + ", or attach on its machine. Until then the job waits for it whenever it is out of reach")
+			}
+			return nil
+		} else if err == folder.ErrNotServed {
 			return s.missingError(f)
 		} else if err != nil {
 			return fmt.Errorf("serving %s: %w", f.mount.Dir, err)
@@ -257,10 +283,11 @@ func (s *session) adoptFolders(ctx context.Context, start message.Start) error {
 
 // redirectFolders is for a client that attaches, and may have been told where the job's folders are now.
 func (s *session) redirectFolders() error {
+	s.redirected = map[string]bool{}
 	redirect := func(guest, dir string) bool {
 		i := slices.IndexFunc(s.start.Mounts, func(had message.Mount) bool { return had.Guest == guest && had.Dir != "" })
 		if i >= 0 {
-			s.start.Mounts[i].Dir = dir
+			s.start.Mounts[i].Dir, s.redirected[guest] = dir, true
 		}
 		return i >= 0
 	}

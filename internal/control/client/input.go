@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -37,6 +38,7 @@ type input struct {
 	earlier   int64
 	typed     bool // each credit is good for one read: see message.Source
 	solitude  solitude
+	tenure    *tenure
 
 	mu sync.Mutex
 	// recent is what has been read from offset on. It has all that the kernel may not have had, which is at most a window.
@@ -63,11 +65,10 @@ func describeInput(r io.Reader) message.Source {
 		return message.Source{}
 	case info.Mode()&fs.ModeCharDevice != 0:
 		device := info.Sys().(*syscall.Stat_t).Rdev
-		return message.Source{Some: device != nullDevice && !term.IsTerminal(int(f.Fd())), Typed: unix.Major(device) != unix.Major(nullDevice)}
-	case info.Mode()&fs.ModeSocket != 0 && pipeID(f) == message.PipeID{}:
-		return message.Source{Some: true, Typed: true}
+		return message.Source{Some: device != nullDevice && !term.IsTerminal(int(f.Fd())), Typed: !isInexhaustible(device)}
 	case !info.Mode().IsRegular(), info.Size() == 0 && isOfProc(f):
-		return message.Source{Some: true, Pipe: pipeID(f)}
+		pipe := pipeID(f)
+		return message.Source{Some: true, Pipe: pipe, Typed: pipe == message.PipeID{}}
 	}
 	offset, _ := f.Seek(0, io.SeekCurrent)
 	return message.Source{Some: info.Size() > offset, Regular: true, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset, File: fileID(f, info)}
@@ -84,8 +85,14 @@ func fileID(f *os.File, info fs.FileInfo) message.FileID {
 	return id
 }
 
-// nullDevice is the number of /dev/null. Its siblings, such as /dev/zero, lose nothing by being read ahead.
+// nullDevice is the number of /dev/null.
 const nullDevice = 1<<8 | 3
+
+// isInexhaustible reports whether a device loses nothing by being read ahead.
+func isInexhaustible(device uint64) bool {
+	const zero, full, random, urandom = 1<<8 | 5, 1<<8 | 7, 1<<8 | 8, 1<<8 | 9
+	return slices.Contains([]uint64{nullDevice, zero, full, random, urandom}, device)
+}
 
 // isOfProc reports whether f is in /proc, whose files have no size, whatever they hold.
 func isOfProc(f *os.File) bool {
@@ -210,7 +217,7 @@ func (in *input) run(ctx context.Context, r io.Reader, some bool) {
 		return
 	}
 	var buf []byte
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !in.tenure.isOver() {
 		room := min(in.update(ctx, func() {}), inputChunk)
 		if room == 0 {
 			select {

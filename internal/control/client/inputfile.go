@@ -57,8 +57,13 @@ func (f *inputFile) failure() error {
 
 func (s *session) moveOffset(ctx context.Context, m message.MoveOffset) {
 	if f := s.inputFile; f != nil && f.offset != nil {
-		if f.offset.follow(m.Own); m.Call != nil {
-			answer := f.offset.call(*m.Call)
+		var answer message.OffsetMoved
+		made := s.onInput.use(func() {
+			if f.offset.follow(m.Own); m.Call != nil {
+				answer = f.offset.call(*m.Call)
+			}
+		})
+		if made && m.Call != nil {
 			answer.Alone = s.input.solitude.afterCall()
 			s.link.send(ctx, answer)
 		}

@@ -111,7 +111,10 @@ func (p *inputPipe) step(ctx context.Context) time.Duration {
 		} else if len(p.ahead) == 0 {
 			p.turnAt = time.Now()
 		}
-		p.findPlace()
+		if overtaken := p.findPlace(); overtaken {
+			p.recall(ctx)
+			room = 0
+		}
 		p.answerClaim(ctx)
 		p.sendAhead(ctx, room)
 	}
@@ -219,11 +222,12 @@ func (p *inputPipe) check(ctx context.Context) {
 	}
 }
 
-// findPlace finds out how much of what earlier clients sent is still in the pipe. If no mark fits, none is.
-func (p *inputPipe) findPlace() {
+// findPlace finds out how much of what earlier clients sent is still in the pipe. If no mark fits, they have consumed it all,
+// or another program has read on from where they stopped. In that case it reports that the kernel has bytes which are not the job's.
+func (p *inputPipe) findPlace() (overtaken bool) {
 	earlier := p.inherited
 	if earlier == nil {
-		return
+		return false
 	}
 	p.inherited = nil
 	p.peeker.widen() // as the earlier client may have
@@ -244,10 +248,15 @@ func (p *inputPipe) findPlace() {
 				!noted && slices.ContainsFunc(earlier.Marks[i+1:], func(m message.Mark) bool { return p.fitsLater(earlier, m.Position) }) {
 				p.raise(guessedPlace)
 			}
-			break
+			p.consumeTo(earlier.Taken)
+			return false
 		}
 	}
-	p.consumeTo(earlier.Taken)
+	p.position, p.some = max(earlier.Taken, min(left.From, earlier.End)), true
+	if noted && left.From < earlier.Taken && left.To < earlier.End {
+		p.raise(sharedBytes)
+	}
+	return p.position < earlier.End
 }
 
 // fitsLater reports whether the pipe, which seems to begin at position, may as well begin at a later one.

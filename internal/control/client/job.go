@@ -326,6 +326,9 @@ func (s *session) prepare(ctx context.Context) (err error) {
 
 // adopt is prepare for a job that another client has started, perhaps on another host.
 func (s *session) adopt(ctx context.Context, greeting *message.Attached) error {
+	if err := s.endTenures(ctx, greeting.Displaced); err != nil {
+		return err
+	}
 	if err := s.adoptFolders(ctx, *greeting.Start); err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ type output struct {
 	// to is where it goes, and failure is the first error that that has given. They are for the goroutine that writes.
 	to      io.Writer
 	failure error
+	right   right
 	// kept says that the chip keeps the output for another client if this one cannot write it.
 	kept bool
 
@@ -71,6 +72,7 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 		w = io.Discard
 	}
 	out := &output{added: make(chan struct{}, 1), advanced: make(chan struct{}), done: make(chan struct{}), paired: s.paired, to: w, kept: s.stranger || s.outlivesClient()}
+	out.right = s.tenure.over(stream, [...]any{message.Stdout: s.job.Stdout, message.Stderr: s.job.Stderr}[stream])
 	go func() {
 		defer close(out.done)
 		defer dropLocks(w)
@@ -230,7 +232,8 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 		steps := out.steps
 		out.steps, out.joinedFrom = nil, 0
 		out.mu.Unlock()
-		if err := out.writeBatch(w, batch, steps); err != nil {
+		err := errTenureOver
+		if out.right.use(func() { err = out.writeBatch(w, batch, steps) }); err != nil {
 			return err
 		}
 		out.advance(written)

@@ -374,7 +374,7 @@ func (p plainOutput) edit(e message.Edit, data []byte) error {
 func (s *session) inspectOutput(ctx context.Context, m message.InspectOutput) {
 	asker := s.link.Load()
 	if m.Stream == message.Stdin {
-		asker.send(ctx, s.inspectInput(ctx, m))
+		s.onInput.use(func() { asker.send(ctx, s.inspectInput(ctx, m)) })
 		return
 	}
 	out := s.outputs[m.Stream]

@@ -82,7 +82,7 @@ func (p *peeker) wake() {
 // unread counts the bytes that wait.
 func (p *peeker) unread() int {
 	size, _ := unix.IoctlGetUint32(p.fd, unix.TIOCINQ) // a socket that listens has none
-	return int(size)
+	return max(0, int(int32(size)))                    // a file of /proc has its offset beyond its size
 }
 
 // endsAfter reports whether so many bytes wait, and the writers have left in good order.

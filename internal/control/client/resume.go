@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"rookery/internal/codec"
@@ -127,10 +128,14 @@ func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Resul
 	if err != nil {
 		return Result{Status: message.Failure}, err
 	}
+	if s.tenure, err = beginTenure(s.nonce); err != nil {
+		return Result{Status: message.Failure}, err
+	}
+	defer s.tenure.close()
 	s.id, s.stranger = id, true
 	done := s.job.Waiting("waiting for the chip")
 	defer s.closeFolders()
-	request := message.Attach{Job: id, Nonce: s.nonce, InOrder: s.inOrder(), Input: describeInput(job.Stdin), Serves: true}
+	request := message.Attach{Job: id, Nonce: s.nonce, PID: os.Getpid(), InOrder: s.inOrder(), Input: describeInput(job.Stdin), Serves: true}
 	l, greeting, err := questionWith[message.Attached](ctx, c, id, request, func(m message.Launching) error { return s.adoptFolders(ctx, m.Start) })
 	if done(); err != nil {
 		return Result{Status: message.Failure}, err

@@ -2,14 +2,20 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
+
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/wait"
 )
 
 // A solitude finds out whether any other program can read the job's stdin. Only if none can may the job's reads go ahead of the host.
@@ -18,6 +24,7 @@ type solitude struct {
 	fd             int
 	calls          int
 	looking, alone atomic.Bool
+	lookedForHeirs sync.Once
 }
 
 // firstLook is the number of calls that are about as dear as a look at every process of a busy host.
@@ -28,10 +35,23 @@ func (s *solitude) afterCall() (alone bool) {
 	if s.calls++; s.calls >= firstLook && s.calls&(s.calls-1) == 0 && s.looking.CompareAndSwap(false, true) {
 		go func() {
 			defer s.looking.Store(false)
-			s.alone.Store(readsAlone(s.fd))
+			s.alone.Store(readsAlone(s.fd, (*hostProcess).onlyWaits))
 		}()
 	}
 	return s.alone.Load()
+}
+
+// lookForHeirs tells the kernel if nobody could read the input even after this process has ended, as the shell that waits for it can.
+// A job that is over soon is spared that look.
+func (in *input) lookForHeirs(ctx context.Context) {
+	const soon = 250 * time.Millisecond
+	in.solitude.lookedForHeirs.Do(func() {
+		go func() {
+			if wait.Sleep(ctx, soon) && readsAlone(in.solitude.fd, func(*hostProcess, int) bool { return false }) {
+				in.tell(ctx, message.SoleReader{})
+			}
+		}()
+	})
 }
 
 // A hostProcess is what /proc says of one.
@@ -43,8 +63,8 @@ type hostProcess struct {
 	reads, hidden bool
 }
 
-// readsAlone reports whether all other processes that have an input open are ancestors which only wait for this one. In doubt it says no.
-func readsAlone(fd int) bool {
+// readsAlone reports whether all other processes that have an input open are ancestors which have an excuse, and no other child. In doubt it says no.
+func readsAlone(fd int, hasExcuse func(p *hostProcess, pid int) bool) bool {
 	name, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd))
 	var stat syscall.Stat_t
 	if err != nil || syscall.Fstat(fd, &stat) != nil {
@@ -72,7 +92,7 @@ func readsAlone(fd int) bool {
 		children[p.parent]++
 	}
 	excused := map[int]bool{self: true}
-	for pid := all[self].parent; all[pid] != nil && !excused[pid] && children[pid] == 1 && all[pid].onlyWaits(pid); pid = all[pid].parent {
+	for pid := all[self].parent; all[pid] != nil && !excused[pid] && children[pid] == 1 && hasExcuse(all[pid], pid); pid = all[pid].parent {
 		excused[pid] = true
 	}
 	for pid, p := range all {

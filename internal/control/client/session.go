@@ -38,17 +38,18 @@ const insistence = 10 * time.Second
 
 // session is the client's end of one job.
 type session struct {
-	chip      *chip.Chip
-	job       Job
-	id        message.JobID
-	start     message.Start
-	disk      *store.Disk
-	folders   []*hostFolder
-	remounted mountWatch
-	pathTaken bool     // the job was refused for its JobPath
-	given     []string // the folders' paths as the user gave them
-	reports   folder.Reports
-	fresh     bool // the chip has only just been started
+	chip       *chip.Chip
+	job        Job
+	id         message.JobID
+	start      message.Start
+	disk       *store.Disk
+	folders    []*hostFolder
+	remounted  mountWatch
+	pathTaken  bool            // the job was refused for its JobPath
+	given      []string        // the folders' paths as the user gave them
+	redirected map[string]bool // the guest paths of those that `attach` has been given anew
+	reports    folder.Reports
+	fresh      bool // the chip has only just been started
 	// stranger says that another client started the job.
 	stranger bool
 	// paired says that the outputs are an outputPair.
@@ -63,6 +64,7 @@ type session struct {
 	first        machine.Peer // the attachment by which the kernel knows this client
 	latest       machine.Peer // the last on which Attached has come
 	nonce        uint64       // see message.Start
+	tenure       *tenure      // nil if no other client can come
 	arrivals     chan arrival
 	redialled    chan dialled
 	heardAt      time.Time
@@ -70,6 +72,7 @@ type session struct {
 	resuming     bool // the link has expired, and Attached has not come on another
 
 	input       *input
+	onInput     right
 	inputFile   *inputFile // or nil
 	inputPipe   *inputPipe // or nil
 	outputs     [message.Streams]*output
@@ -89,6 +92,7 @@ type session struct {
 	result      Result
 
 	exited       bool
+	refused      bool
 	overdue      bool // the timeout has passed by this host's clock
 	done         bool // Done has come
 	complete     bool // Done has come, and any image has been saved
@@ -155,6 +159,12 @@ func (s *session) run(ctx context.Context) error {
 	if s.job.Timeout > 0 {
 		s.start.Timeout = int64(max(s.job.Timeout-time.Since(began), time.Nanosecond))
 	}
+	if s.outlivesClient() && !s.job.Detach {
+		if s.tenure, err = beginTenure(s.nonce); err != nil {
+			return err
+		}
+		defer s.tenure.close()
+	}
 	s.askForJob(ctx)
 	for _, sig := range early {
 		s.pass(ctx, sig)
@@ -174,7 +184,7 @@ func (s *session) hangUp() {
 func (s *session) askForJob(ctx context.Context) {
 	l := s.link.Load()
 	s.first, s.id = l.Peer(), message.JobID(s.chip.JobBase)+message.JobOf(l.Peer(), l.kernel, s.chip.Kernels())
-	s.start.Nonce = s.nonce
+	s.start.Nonce, s.start.PID, s.start.Machine = s.nonce, os.Getpid(), thisMachine()
 	l.send(ctx, s.start)
 }
 
@@ -283,7 +293,14 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	s.copied()
 	s.copied = func() {}
 	s.result.Notes = append(s.lastWords, s.result.Notes...)
-	return s.close(ctx, err)
+	err = s.close(ctx, err)
+	if s.tenure.isOver() && (err != errOver || !s.complete) {
+		s.result.Notes, err = nil, s.displaced()
+	}
+	if s.greeted && !s.job.Detach && (s.refused || s.tenure.isOver()) {
+		s.tenure.spareFileOf(s.job.Stderr)
+	}
+	return err
 }
 
 // takeTerminal is for a job that has started. Until then nobody reads keys, so Ctrl-C must stay a signal.
@@ -302,7 +319,9 @@ func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 	}
 	select {
 	case e := <-s.arrivals:
-		if e.err == nil {
+		if s.tenure.isOver() {
+			return s.displaced()
+		} else if e.err == nil {
 			if !s.isEcho(e.message) {
 				defer func() { s.heardAt = time.Now() }() // the time that handling takes is no silence of the chip's
 			}
@@ -388,6 +407,8 @@ func (s *session) close(ctx context.Context, err error) error {
 	return errOver
 }
 
+func (s *session) displaced() error { return errors.New(message.Displacement(s.id)) }
+
 // withAdvice gives none where another chip may have taken this one's place: there the id is another job's.
 func (s *session) withAdvice(err error) error {
 	if advice := s.kept(); advice != "" && !errors.Is(err, statedir.ErrNoChip) && !errors.Is(err, statedir.ErrAnotherChip) && !errors.Is(err, hostnet.ErrRefused) {
@@ -419,6 +440,7 @@ func (s *session) handle(ctx context.Context, m any) error {
 			s.askForJob(ctx)
 			return nil
 		}
+		s.refused = true
 		s.refuse(m)
 		return errOver
 	case message.Attached:
@@ -439,6 +461,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case message.Credit:
 		s.input.grant(ctx, m.Bytes)
 		s.inputPipe.wake()
+		if s.tenure != nil && (s.inputPipe != nil || s.inputFile != nil) {
+			s.input.lookForHeirs(ctx)
+		}
 	case message.WatchInput:
 		if s.input.typed {
 			go s.input.watchTerminal(ctx, s.job.Stdin.(*os.File))

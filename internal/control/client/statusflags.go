@@ -45,7 +45,7 @@ func (s *session) setStatusFlags(m message.StatusFlags) {
 	if !isFile {
 		return
 	} else if stream == message.Stdin {
-		s.flags[stream].follow(f.Fd(), m)
+		s.onInput.use(func() { s.flags[stream].follow(f.Fd(), m) })
 		return
 	}
 	out := s.outputs[stream]

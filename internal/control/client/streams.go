@@ -27,7 +27,7 @@ func awaitReady(stream any, event int16) {
 
 // startStreams starts the goroutines that carry the job's streams.
 func (s *session) startStreams(ctx context.Context, greeting *message.Attached) {
-	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), detached: s.start.Detached}
+	s.input = &input{link: &s.link, tenure: s.tenure, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), detached: s.start.Detached}
 	sameFile := greeting == nil
 	if greeting != nil {
 		sameFile = s.input.inherit(s.start.Input, greeting)
@@ -89,6 +89,7 @@ func (s *session) nameInJob(f *os.File) string {
 }
 
 func (s *session) startInput(ctx context.Context, greeting *message.Attached, sameFile bool) {
+	s.onInput = s.tenure.over(message.Stdin, s.job.Stdin)
 	if f, isFile := s.job.Stdin.(*os.File); isFile {
 		s.input.solitude.fd = int(f.Fd())
 	}

@@ -69,6 +69,21 @@ func TestAnUpgradeCarriesTheChangesThatAFolderLacks(t *testing.T) {
 	same(t, "the log", read(t, old.dir+"/log"), "firstPASS")
 }
 
+// Another machine's checkout at the same path looks just so to the client.
+func TestCarriedChangesGoOnlyToTheJobsOwnFolder(t *testing.T) {
+	t.Parallel()
+	old := leaveBehind(t, otherVersion(t), `printf first >"$0"/log`, "hold-and-append")
+	check(t, old.server.Kill())
+	now, moved := old.with(thisVersion(t)), t.TempDir()+"/moved"
+	now.do("upgrade")
+	check(t, os.Rename(old.dir, moved))
+	check(t, shell(`mkdir "$0"; printf first >"$0"/log`, old.dir))
+	now.start("attach", old.job).ends(125, "is another directory than the one that the job was given")
+	now.do("attach", "--dir", moved, old.job)
+	same(t, "the other directory's log", read(t, old.dir+"/log"), "first")
+	same(t, "the job's log", read(t, moved+"/log"), "firstPASS")
+}
+
 func TestAnUpgradeMergesAChangeOfAPackedFile(t *testing.T) {
 	t.Parallel()
 	old := leaveBehind(t, otherVersion(t), `for i in $(seq 10 60); do printf ..$i >"$0"/$i; done`, "hold-and-patch")

@@ -283,7 +283,7 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 	j := newJob(n, from, start, outer)
 	s.jobs = append(s.jobs, j)
 	n.Spawn(j)
-	j.attach(n, from, message.Attach{InOrder: start.OpenedTwice, Nonce: start.Nonce, Input: start.Input})
+	j.attach(n, from, message.Attach{InOrder: start.OpenedTwice, Nonce: start.Nonce, PID: start.PID, Input: start.Input})
 }
 
 func (s *state) attach(n *node.Node, from machine.Peer, m message.Attach) {

@@ -15,7 +15,7 @@ func init() { codec.Register((*claimWait)(nil)) }
 // A claim is one message.Claim. Its position is among the marks, since the client may be lost before it has answered.
 // spec/rivals is the model.
 //
-// Invariant: while there is a client, and unless the job hurries (pace.go), a read of a pipe returns only bytes that the client has itself removed from it.
+// Invariant: unless the job hurries (pace.go), or has lost a client that was its sole reader (stranded.go), a read of a pipe returns only bytes that the client has itself removed from it.
 type claim struct {
 	position int64
 	// recall is put off until the answer has told whose the bytes are.
@@ -29,13 +29,14 @@ type claimWait struct{ grace grace }
 func (in *input) claim(t *node.Task, c *caps.Call, size int) (int, error) {
 	n, l := t.Node, &in.ahead
 	w, waited := c.State.(*claimWait)
-	if !in.looksAhead() || in.client == 0 || !waited && in.pace.hurries(n) {
+	withheld := in.isWithheld()
+	if !withheld && (!in.looksAhead() || in.client == 0 || !waited && in.pace.hurries(n)) {
 		return size, nil
 	}
 	if c.Tentative == caps.MovedToStream { // which is sure to have room for so much, and the host's pipe takes nothing back
 		size = min(size, abi.PIPE_BUF)
 	}
-	if owned := l.reported() - in.taken; l.claim == nil && (owned >= int64(size) || waited && owned > 0) {
+	if owned := l.reported() - in.taken; !withheld && l.claim == nil && (owned >= int64(size) || waited && owned > 0) {
 		return int(min(owned, int64(size))), nil
 	}
 	if !waited {
@@ -45,7 +46,9 @@ func (in *input) claim(t *node.Task, c *caps.Call, size int) (int, error) {
 	if w.grace.isSpent(t) {
 		return 0, abi.ERESTARTNOINTR
 	}
-	if l.claim == nil {
+	if withheld {
+		in.job.wantClient()
+	} else if l.claim == nil {
 		in.report(n, math.MaxInt)
 		l.claim = &claim{position: in.taken + int64(size)}
 		l.marks = append(l.marks, in.markAt(l.claim.position))

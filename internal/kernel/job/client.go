@@ -1,7 +1,6 @@
 package job
 
 import (
-	"fmt"
 	"slices"
 
 	"rookery/internal/abi"
@@ -41,6 +40,9 @@ type client struct {
 	gone bool
 }
 
+// mostClients is how many a job remembers. Each ends the tenure of all before it, so one is missed only if so many in a row have failed to.
+const mostClients = 64
+
 // attach makes an attachment the job's one client.
 func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *client {
 	if old := j.client; old != nil {
@@ -55,7 +57,9 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 		begunElsewhere := in.extents.present != nil && in.extents.present.Source.Offset != j.start.Input.Offset
 		in.other = peer != j.starter && (begunElsewhere || !request.Input.Continues(j.start.Input))
 		request.Input.Typed = request.Input.Typed && j.start.Terminal == nil
+		in.leaveSource(request.Input)
 		in.setSource(request.Input)
+		j.clients = append(j.clients[max(0, len(j.clients)+1-mostClients):], message.Client{Nonce: request.Nonce, PID: request.PID})
 		in.offset.begin(request.Input.Regular && !j.start.SharesInput())
 	}
 	j.nonce, j.latest, j.leftLocks = request.Nonce, peer, false
@@ -74,7 +78,7 @@ func (j *job) continues(m message.Attach) bool {
 }
 
 func (j *job) displaced() message.Refused {
-	return message.Refused{Status: message.Failure, Reason: fmt.Sprintf("another client has attached to job %d, and gets its results", j.id)}
+	return message.Refused{Status: message.Failure, Reason: message.Displacement(j.id)}
 }
 
 // leave parts the client from its job, which goes on.
@@ -175,6 +179,9 @@ func (c *client) step(t *node.Task) error {
 	if j.lostLocks {
 		c.problems = append(slices.Clip(c.problems), lostLock)
 	}
+	if j.streams.stdin.stranded.read {
+		c.problems = append(slices.Clip(c.problems), readStranded)
+	}
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
@@ -204,7 +211,7 @@ func (c *client) greet(n *node.Node) {
 	answer.Output, answer.Sums = s.transcript.open(n, c)
 	answer.EarlierInput, answer.ForeignInput, answer.InputFailure = s.stdin.earlier, s.stdin.foreign, s.stdin.failure
 	if c.stranger {
-		answer.Start, answer.Had = &j.start, s.had()
+		answer.Start, answer.Had, answer.Displaced = &j.start, s.had(), j.clients[:len(j.clients)-1]
 	}
 	n.TellClient(c.peer, answer)
 	c.greeted = true
@@ -219,6 +226,8 @@ func (c *client) receive(n *node.Node, m any) {
 		j.streams.stdin.arrive(n, m.Bytes)
 	case message.Consumed:
 		j.streams.stdin.consumed(n, m.Position)
+	case message.SoleReader:
+		j.streams.stdin.sole = true
 	case message.InputWaits:
 		j.streams.stdin.noteWaiting(m.Bytes)
 	case message.RecallInput:

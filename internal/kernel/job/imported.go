@@ -90,7 +90,7 @@ func (s *imports) sendRecords(n *node.Node, to machine.Peer, m message.ReadRecor
 	}
 	if !m.Peek {
 		if j.client != 0 {
-			refuse(n, j.client, "another client has attached to job %d, and gets its results", m.Job)
+			refuse(n, j.client, "%s", message.Displacement(m.Job))
 			readers.detach(j.client)
 		}
 		j.client = to

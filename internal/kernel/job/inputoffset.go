@@ -10,7 +10,7 @@ import (
 
 // The offset of a stdin that is a regular file is the host's. spec/rivals is the model.
 //
-// Invariant: a read or a seek moves it there first, while there is a client, and unless the job hurries (pace.go). The client hears of any other move before
+// Invariant: a read or a seek moves it there first, while there is a client, and unless the job hurries (pace.go). With none, see stranded.go. The client hears of any other move before
 // the job's next output, and within offsetPause.
 
 func init() { codec.Register((*followedInput)(nil), (*offsetCall)(nil), (*tellingOffset)(nil)) }
@@ -37,6 +37,7 @@ func (o *hostOffset) begin(shared bool) { o.shared, o.own, o.others = shared, o.
 // moveOffset follows a move by the job.
 func (in *input) moveOffset(n *node.Node, by int64) {
 	o := &in.offset
+	in.stranded.pass(o.own+o.others, by)
 	if o.own += by; o.shared && !o.telling && (o.own != o.told || o.inDoubt) {
 		o.telling = true
 		n.Spawn(&tellingOffset{in: in})
@@ -103,6 +104,12 @@ func (f *followedInput) callHost(t *node.Task, c *caps.Call, request message.Des
 		c.State = &offsetCall{decided: f.in.pace.hurries(n), local: caps.Call{Flags: c.Flags}}
 	}
 	call := c.State.(*offsetCall)
+	if !call.decided && request.Kind == message.ReadCall && f.in.isWithheld() {
+		if f.in.data.Len() > 0 || f.in.ended { // or else it simply waits for input
+			f.job.wantClient()
+		}
+		return call, f.awaitBytes(t)
+	}
 	if call.decided = call.decided || !f.canMeasure(); call.decided {
 		return call, nil
 	}

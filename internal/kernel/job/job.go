@@ -47,6 +47,8 @@ type job struct {
 	interrupted, terminated bool
 	discarded               bool
 	collected               bool // by the starter
+	// clients are the last that it has had, with the present one at the end.
+	clients []message.Client
 	// leftLocks says that its owner has left while it had a lock on a stream, and lostLocks that another has come since.
 	leftLocks, lostLocks bool
 

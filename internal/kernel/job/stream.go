@@ -71,6 +71,9 @@ type input struct {
 	ahead          lookahead
 	offset         hostOffset
 	pace           pace
+	source         message.Source // the owner's
+	sole           bool           // see message.SoleReader
+	stranded       stranded
 	// returnedTo is where the bytes end that the client had removed from its pipe, and that a call has put back.
 	returnedTo int64
 	extents    extents

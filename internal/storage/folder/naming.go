@@ -36,6 +36,12 @@ func Identify(dir *os.File, known foldermsg.FileID) (Identity, error) {
 	}
 }
 
+// IsTop reports whether dir is the very directory that the chip knows by an id, perhaps from an earlier boot.
+func IsTop(dir *os.File, known foldermsg.FileID) bool {
+	found, err := Identify(dir, known)
+	return err == nil && found.Way[0] == known
+}
+
 // standsIn is as in foldermsg.Serve.
 func (s *server) standsIn() bool {
 	return s.top.id != s.folder.Top || !s.folder.Sparse && !s.folder.Account.IsSpareOf(s.config.Account)

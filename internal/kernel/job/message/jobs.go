@@ -1,6 +1,7 @@
 package message
 
 import (
+	"fmt"
 	"hash/crc32"
 
 	"rookery/internal/codec"
@@ -43,6 +44,7 @@ type Attach struct {
 	// show whether the chip has since been put back to a backup, after which it gives out the same numbers again.
 	Nonce  uint64
 	Latest machine.Peer
+	PID    int // as in Start
 	// Output is how much of each stream the client has already.
 	Output [Streams]int64
 	// A backup may also have the very attachment, and the job as it was earlier. That shows in the Sum of each stream up to Output, in
@@ -87,6 +89,27 @@ type Attached struct {
 	// InputFailure is that with which one of them has ended it.
 	InputFailure string
 	Lookahead    Lookahead
+	// Displaced are the job's earlier clients, which may be stopped with its messages yet to be handled. It is sent with Start.
+	Displaced []Client
+}
+
+// Displacement is what a client tells its user when another has attached.
+func Displacement(id JobID) string {
+	return fmt.Sprintf("another client has attached to job %d, and gets its results", id)
+}
+
+// A Client names the process that has had a job, as in Start.
+type Client struct {
+	Nonce uint64
+	PID   int
+}
+
+// A Machine has hashes of what tells a client's machine from others. Name outlasts a boot.
+type Machine struct{ Boot, Name uint32 }
+
+// Is takes a clone that has kept its name for the original.
+func (m Machine) Is(other Machine) bool {
+	return m.Boot != 0 && m.Boot == other.Boot || m.Name == other.Name
 }
 
 // Collected says that the job's output has been written and its files are in place, so that it can be forgotten.

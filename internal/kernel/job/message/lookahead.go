@@ -3,7 +3,7 @@ package message
 import "rookery/internal/codec"
 
 func init() {
-	codec.Register(Taken{}, Consumed{}, RecallInput{}, WatchInput{}, InputWaits{}, Claim{}, Claimed{})
+	codec.Register(Taken{}, Consumed{}, RecallInput{}, WatchInput{}, InputWaits{}, Claim{}, Claimed{}, SoleReader{})
 }
 
 // A stdin that is a pipe or a stream socket is sent ahead without being consumed on the host. The client removes bytes
@@ -41,6 +41,9 @@ type RecallInput struct {
 	// Contended says that a program which is no client has read from the pipe.
 	Contended bool
 }
+
+// SoleReader says that no other process has the client's stdin open. What it sends ahead then reaches nobody else, even if it is lost.
+type SoleReader struct{}
 
 // WatchInput asks for one InputWaits, once a Typed stdin has something to read. That lets a job poll it without taking a line.
 type WatchInput struct{}

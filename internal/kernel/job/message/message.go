@@ -84,6 +84,9 @@ type Start struct {
 	Network *netmsg.Rules
 	// Nonce is random, and tells this client from any other that the chip has given the same numbers.
 	Nonce uint64
+	// PID is the client's on its machine, and Machine names that.
+	PID     int
+	Machine Machine
 	// Lasting makes the job outlive its client. Otherwise it is killed and forgotten when that detaches.
 	Lasting bool
 	// TemporaryChip says that the chip, and all that it keeps, ends with the client.
