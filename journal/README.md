@@ -170,6 +170,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [folder-server.md](folder-server.md): which process serves a folder, the ledger, conflicts, what inotify misses, and what it all costs.
 - [upgrades.md](upgrades.md): carrying a chip across releases by an archive.
 - [another-reader-of-stdin.md](another-reader-of-stdin.md): a read of stdin waits for the host, unless the job seems to be alone.
+- [a-displaced-client.md](a-displaced-client.md): how a successor stops a client that was paused, and whose the bytes are that a lost one had sent ahead.
 - [standard-streams.md](standard-streams.md): a piped stdin is sent ahead without being consumed, and a redirected output is a file to the job.
 - [strict-inputs.md](strict-inputs.md): how chip files, flags and images are read and bounded, and how names are printed.
 - [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.
@@ -202,6 +203,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [descriptor-budget.md](descriptor-budget.md): one budget for a server's descriptors.
 - [one-server-for-an-account.md](one-server-for-an-account.md): what one journal for an account still takes.
 - [asking-the-host.md](asking-the-host.md): streams wait where the chip had guessed, and what exact reads of stdin would cost.
+- [descriptors-of-the-hosts-programs.md](descriptors-of-the-hosts-programs.md): the host's own description where there is one, and a loan of bytes where there is none.
 - [harnesses.md](harnesses.md): the host's programs, chroots and CPU time under `riscv64`.
 - [modelled-cores.md](modelled-cores.md): cycles come from samples that fit any core; the errors against two boards and gem5.
 - [modelled-fabric.md](modelled-fabric.md): each call's real messages are played on a network; barriers; the critical path.
