@@ -22,6 +22,13 @@ The description is not given back when the program ends. Nothing tells whether a
 The client empties the host's pipe with one `read`, so each byte goes to one side. It keeps no reading end, and so learns when the last process has closed that.
 Linux tells nobody that a pipe has been read, so the client looks, after 50 µs at first and every 10 ms at most. A program that lets a loan lapse unread is lent 4 KiB at a time, up to 50 ms apart. Those times decide no result.
 
+## FIFOs that a job has made
+| option | verdict |
+|---|---|
+| They stay the chip's | Fast, but a program of the host's that opens the name, whoever has started it, silently gets another pipe. That is ya16 |
+| They move to the host when the job starts a program there | Misses a script outside that talks to a guest's server, and must move bytes and waiting opens. Not built |
+| **They are the host's, and each call is Linux's own** | Chosen (oc2 to oc4). A FIFO in `/dev/shm` is the chip's, for those who want speed |
+
 ## Costs
 One run each, on a host whose load was three times its cores, so only the large ratios mean anything.
 
@@ -36,6 +43,6 @@ One run each, on a host whose load was three times its cores, so only the large 
 | 500 round trips between two guests through FIFOs | 0.2 s | 16.6 s |
 
 ## Left
-- A lock that the guest held before the description was shared is the folder server's. It cannot move to the client without a moment in which another could take it. So it stays, and the program's own request waits.
+- A lock that the guest held before the description was shared is the folder server's. It cannot move to the client without a moment in which another could take it. So that description is relayed (oc1).
 - A file of the chip's, as in `/dev/shm`, is still a pipe to the program.
 - The loan has no model in `spec/`.

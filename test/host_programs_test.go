@@ -61,11 +61,18 @@ func TestAHostsProgramSharesItsDescriptorsAsUnderQemu(t *testing.T) {
 		"the job's stdin that is a file": `seq 9 >f; { sh 'read a; $H seek 0 2 byte 0; read b; read b; echo $a $b'; cat; } <f`,
 		"a child that outlives it": `seq 30000 >f; late='exec 3<&0; (until [ -e ended ]; do sleep 0.01; done; cksum <&3) &'; export late
 			sh '{ $H system "$late" <f; : >ended; } | cat; rm ended; cat f | { $H system "$late"; : >ended; } | cat'`,
-		"an offset":                     `sh '{ echo abc; $H seek 1 -2 print 1 d; echo e; } >f; od -c f; { $H byte 0; read a; echo $a; } <f'`,
-		"writers side by side":          `sh '{ for i in 1 2 3 4 5 6; do $H print 1 host$i & echo guest$i; done; wait; } >f'; sort f`,
-		"the job's output":              `sh 'echo a; $H seek 1 0 lock 1; echo b' >f; cat f`,
-		"a lock that is held":           `flock f $Q $P/static system '$H lock 9 9>f'`,
-		"a lock that stays":             `sh 'exec 9>f; $H lock 9; flock -n f echo free; flock -n 9 && echo ours; exec 9>&-; flock -n f echo free' 2>/dev/null`,
+		"an offset":            `sh '{ echo abc; $H seek 1 -2 print 1 d; echo e; } >f; od -c f; { $H byte 0; read a; echo $a; } <f'`,
+		"writers side by side": `sh '{ for i in 1 2 3 4 5 6; do $H print 1 host$i & echo guest$i; done; wait; } >f'; sort f`,
+		"the job's output":     `sh 'echo a; $H seek 1 0 lock 1; echo b' >f; cat f`,
+		"a lock that is held":  `flock f $Q $P/static system '$H lock 9 9>f'`,
+		"a lock that stays":    `sh 'exec 9>f; $H lock 9; flock -n f echo free; flock -n 9 && echo ours; exec 9>&-; flock -n f echo free' 2>/dev/null`,
+		"a lock that a child keeps": `export late='(until [ -e ended ]; do sleep 0.01; done) >/dev/null &'
+			for open in '9>f' '9<f' '9<>f'; do sh "exec $open; flock 9; "'$H lock 9 system "$late"; exec 9>&-; flock -n f echo free; : >ended; flock f rm ended'; done`,
+		"a lock that ends with it": `: >f; sh 'flock f $H exit 0; flock -n f echo free'`,
+		"a lock that was given up": `sh 'exec 9>f; flock 9; flock -u 9; $H lock 9; flock -n f echo early; flock -u 9; flock -n f echo free'`,
+		"a file whose name is taken": `sh 'exec 3>log; echo a >&3; : >up; read x <go; $H print 3 b; echo c >&3' &
+			until [ -e up ]; do sleep 0.01; done; mv log old; echo other >log; echo >go; wait; cat old log`,
+		"variables for Go":              `sh 'ulimit -f 9; GOMEMLIMIT=1G GODEBUG=inittrace=1 $H env GOMEMLIMIT env 0 2>&1'`,
 		"a program that it has written": `sh '$H cat $H >copy; chmod +x copy; ./copy print 1 ran'`,
 		"a limit on files":              `sh 'ulimit -f 1; $H cat $H >f; wc -c <f' 2>/dev/null`,
 		"a signal to its group":         `sh 'setsid $H system "echo >up; sleep 600; :" 3>&1 >/dev/null & until [ -e up ]; do sleep 0.01; done; kill -TERM -$!' | cat`,

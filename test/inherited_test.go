@@ -75,8 +75,13 @@ func TestAnInheritedPipeIsTheHostsOwn(t *testing.T) {
 
 func TestAFIFOIsTheHostsOwn(t *testing.T) {
 	t.Parallel()
-	chip := up(t, 3)
+	chip, program := up(t, 3), compile(t, crossCompiler, "testdata/descriptors.c")
 	for name, script := range map[string]string{
+		"locks":                     `d open p flock posix rival 3<>p; exec 4<>p; flock 4; d open p rival`,
+		"polls after its own calls": `d reader p poll 0 open p poll 0 give poll 0 take poll 0 drop poll 0 open p poll 0`,
+		"a writer that waits": `$Q $P/static write p word & until grep -qs 'wait_for_partner\|fifo_open' /proc/$!/task/*/wchan || ((++n > 500)); do sleep 0.02; done
+			mv p q; timeout 20 cat q; wait`,
+		"sizes and splices":        `d reader p open p give give give unread room 9000 tee splice unread read 9 | cat`,
 		"from the host":            `$Q $P/static cat p | cksum & seq 30000 >p; wait`,
 		"to the host":              `$Q $P/static write p word & cat p; wait`,
 		"a writer with no bytes":   `$Q $P/static cat p print 1 end & : >p; wait`,
@@ -85,7 +90,9 @@ func TestAFIFOIsTheHostsOwn(t *testing.T) {
 		"one that a job made":      `sh 'mkfifo q; for i in 1 2 3; do echo $i >q & cat q; wait; done'`,
 		"an open that is given up": `sh 'timeout 0.1 cat p; echo $?; timeout 0.1 tee p </dev/null; echo $?'; dd oflag=nonblock of=p </dev/null; echo $?`,
 	} {
-		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, `mkfifo p; sh() { $Q $P/static system "$1"; }; `+script) })
+		t.Run(name, func(t *testing.T) {
+			asUnderQemu(t, chip, `mkfifo p; d() { $Q `+program+` "$@"; }; sh() { $Q $P/static system "$1"; }; `+script)
+		})
 	}
 }
 

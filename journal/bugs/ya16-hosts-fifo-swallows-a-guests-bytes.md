@@ -7,10 +7,10 @@
 **Cause.** Each open made or joined a pipe of the chip's.
 
 **Fix.** Under `rookery riscv64` the client opens it, and it is then like an inherited pipe. That holds for one that the job has made too, since a guest's make may name its jobserver to the host's compiler.
-The client waits for the other end by looking, since nothing can cancel Linux's `open`. A close ends the client's polls first, or the FIFO would keep that end for 50 ms.
+A close ends the client's polls first, or the FIFO would keep that end for 50 ms.
 
 **Test.** `TestAFIFOIsTheHostsOwn`.
 
-**Cost.** Each call is a round trip, even between two guests ([the decision](../descriptors-of-the-hosts-programs.md)). `FIONREAD`, `F_SETPIPE_SZ` and a `splice` from it fail, and a seed may not repeat such a run, which the job says.
+**Cost.** Each call is a round trip, even between two guests ([the decision](../descriptors-of-the-hosts-programs.md)). A seed may not repeat such a run, which the job says.
 
-**Left.** A writer that waits in `open` is seen by the host up to 10 ms after a reader has come.
+It caused oc2, oc3 and oc4.

@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
@@ -48,6 +49,7 @@ static long harried(void) {
 }
 
 int main(int argc, char **argv) {
+    int number = -1;
     setvbuf(stdout, NULL, _IONBF, 0);
     for (char **next = argv + 1, *word; (word = *next++);) {
 #define IS(name) (strcmp(word, name) == 0)
@@ -108,6 +110,16 @@ int main(int argc, char **argv) {
         else if (IS("unlock")) tell(flock(3, LOCK_UN));
         else if (IS("ofd")) lock(F_OFD_SETLK);
         else if (IS("posix")) lock(F_SETLK);
+        else if (IS("unread")) tell(ioctl(3, FIONREAD, &number) ?: number);
+        else if (IS("room")) tell(fcntl(3, F_SETPIPE_SZ, atoi(*next++))), tell(fcntl(3, F_GETPIPE_SZ));
+        else if (IS("splice")) tell(splice(3, NULL, 1, NULL, 2, 0));
+        else if (IS("tee")) tell(tee(3, 1, 2, 0));
+        else if (IS("reader")) tell(dup2(fcntl(open(*next++, O_RDONLY | O_NONBLOCK), F_DUPFD, 9), 3));
+        else if (IS("open")) number = open(*next++, O_RDWR);
+        else if (IS("take")) show(read(number, buffer, 9));
+        else if (IS("give")) tell(write(number, "g", 1));
+        else if (IS("drop")) tell(close(number));
+        else if (IS("rival")) tell(flock(number, LOCK_EX | LOCK_NB)), tell(fcntl(number, F_OFD_SETLK, &(struct flock){.l_type = F_WRLCK}));
         else if (IS("close")) tell(close(3));
         else if (IS("wait")) puts(""), getchar();
         else if (IS("pause"))

@@ -24,6 +24,8 @@ type descriptor struct {
 	appends bool // the description has O_APPEND
 	flags   sharedFlags
 	pipe    bool
+	fifo    message.PipeID // is zero unless it is a pipe or a FIFO indeed, and needs no lock
+	looks   uint64
 	seen    unix.Stat_t // after the last call
 	polls   polls
 }
@@ -32,7 +34,7 @@ func sharedDescriptors(all []message.Descriptor) map[int]*descriptor {
 	shared := map[int]*descriptor{}
 	for _, d := range all {
 		if d.Shared || d.Pipe != nil {
-			shared[d.Number] = &descriptor{numbers: []int{d.Number}, appends: d.Flags&unix.O_APPEND != 0, pipe: d.Pipe != nil}
+			shared[d.Number] = &descriptor{numbers: []int{d.Number}, appends: d.Flags&unix.O_APPEND != 0, pipe: d.Pipe != nil, fifo: fifoID(d.Number)}
 		} else if original := shared[d.Of]; d.IsCopy() && original != nil {
 			original.numbers = append(original.numbers, d.Number)
 		}
@@ -59,11 +61,15 @@ func (s *session) callDescriptor(ctx context.Context, m message.DescriptorCall) 
 			result.Errno = errnoOf(programs.call(wait, m, &result))
 		} else if m.Kind == message.OpenCall {
 			result.Errno = errnoOf(programs.open(wait, m, &result))
+			d = programs.findOpened(m.Descriptor)
 		} else if d != nil {
 			if m.Kind == message.PollCall {
 				d.awaitEvents(ctx, uint32(m.Size))
 			}
 			result.Errno = errnoOf(d.call(m, &result))
+		}
+		if m.Program == 0 && d != nil && d.pipe {
+			result.Looks = s.lookAtEnds(m.Descriptor, d)
 		}
 		asker.send(ctx, result)
 	}()
@@ -115,7 +121,7 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 		return unix.EBADF
 	}
 	fd := d.numbers[0]
-	if d.pipe && m.Kind != message.CloseCall {
+	if d.pipe && m.Kind != message.CloseCall && m.Kind != message.LockCall {
 		return callPipe(fd, m, result)
 	}
 	switch m.Kind {
@@ -138,6 +144,9 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 		err = unix.Fsync(fd)
 	case message.LockCall:
 		result.Obstacle, err = lockDescription(uintptr(fd), m.Lock)
+		if d.pipe {
+			return err
+		}
 	case message.CloseCall:
 		d.polls.end()
 		for _, fd := range d.numbers {

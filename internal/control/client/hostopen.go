@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"runtime"
+	"strconv"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -23,7 +27,9 @@ func (all *hostPrograms) open(wait context.Context, m message.DescriptorCall, re
 		return err
 	}
 	d := &descriptor{numbers: []int{fd}, first: fd, appends: m.Open.Flags&unix.O_APPEND != 0, pipe: m.Open.Type == unix.S_IFIFO}
-	result.Events, result.Changed = pollEvents(fd, pipeEvents, 0), true
+	if result.Changed = true; d.pipe {
+		d.fifo = fifoID(fd)
+	}
 	all.opened.Store(m.Descriptor, d)
 	return nil
 }
@@ -44,60 +50,67 @@ func (all *hostPrograms) forgetOpened(number int) {
 	}
 }
 
-// openForJob never waits in Linux's open, which nothing could cancel. So it also cannot hang on a FIFO that has taken a file's name.
+// openForJob looks the name up once, and opens nothing until it knows that this has led to the right file.
 func openForJob(wait context.Context, o *message.HostOpen) (int, error) {
-	const passedOn = unix.O_ACCMODE | unix.O_APPEND | unix.O_NONBLOCK | unix.O_SYNC | unix.O_PATH
-	flags := int(o.Flags & passedOn)
-	waitsForPeer := o.Type == unix.S_IFIFO && flags&unix.O_NONBLOCK == 0
-	var pause backoff
-	for {
-		fd, err := unix.Open(o.Path, flags|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_NOCTTY|unix.O_CLOEXEC, 0)
-		if err == nil {
-			if err = settleOpen(fd, flags, o); err == nil && waitsForPeer && flags&unix.O_ACCMODE == unix.O_RDONLY {
-				err = awaitWriter(wait, fd)
-			}
-			if err != nil {
-				unix.Close(fd)
-			}
-			return fd, err
-		}
-		if err != unix.EWOULDBLOCK && !(err == unix.ENXIO && waitsForPeer) { // the first is for a lease, which is now being broken
-			return -1, err
-		} else if !pause.wait(wait) {
-			return -1, unix.EINTR
-		}
+	const passedOn = unix.O_ACCMODE | unix.O_APPEND | unix.O_NONBLOCK | unix.O_SYNC
+	named, err := unix.Open(o.Path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, err
 	}
-}
-
-// settleOpen checks what has been opened, and gives it the job's flags and offset.
-func settleOpen(fd, flags int, o *message.HostOpen) error {
 	var stat unix.Stat_t
-	if err := unix.Fstat(fd, &stat); err != nil || o.Type != 0 && stat.Mode&unix.S_IFMT != o.Type {
-		return cmp.Or(err, error(unix.ESTALE))
-	} else if flags&unix.O_PATH != 0 {
-		return nil
+	err = unix.Fstat(named, &stat)
+	if o.Type != 0 && stat.Mode&unix.S_IFMT != o.Type || o.Type != unix.S_IFIFO && (stat.Dev != o.Device || stat.Ino != o.Inode) {
+		err = cmp.Or(err, error(unix.ESTALE))
+	} else if o.Flags&unix.O_PATH != 0 {
+		return named, nil
 	}
-	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags)
-	if err == nil && o.Type == unix.S_IFREG {
+	defer unix.Close(named)
+	if err != nil {
+		return -1, err
+	}
+	flags := int(o.Flags & passedOn)
+	if o.Type != unix.S_IFREG {
+		return reopen(wait, named, flags)
+	}
+	fd, err := reopen(wait, named, flags&^unix.O_NONBLOCK) // which outwaits a lease
+	if err != nil {
+		return -1, err
+	}
+	if _, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags); err == nil {
 		_, err = unix.Seek(fd, o.Offset, io.SeekStart)
 	}
-	return err
+	if err != nil {
+		unix.Close(fd)
+	}
+	return fd, err
 }
 
-// awaitWriter returns nil once a FIFO has a writer, or has had one since it was opened.
-func awaitWriter(wait context.Context, fd int) error {
-	var scratch [2]int
-	if err := unix.Pipe2(scratch[:], unix.O_CLOEXEC); err != nil {
-		return err
+// reopen waits in Linux's own open, since only so does a FIFO's other end see it. It fails with EINTR once wait has ended.
+//
+// Every handler of Go's has the call begin again, and that reads the path anew. So it is ended by emptying the path, and then sending a signal.
+func reopen(wait context.Context, named, flags int) (int, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var others, before unix.Sigset_t // while a handler runs, the FIFO lacks this end
+	others.Val[0] = ^uint64(abi.SIGURG.Set())
+	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &others, &before); err != nil {
+		return -1, err
 	}
-	defer unix.Close(scratch[0])
-	defer unix.Close(scratch[1])
-	for pause := (backoff{}); ; {
-		goesOn := pause.wait(wait)
-		if count, err := unix.Tee(fd, scratch[1], 1, unix.SPLICE_F_NONBLOCK); count > 0 || err == unix.EAGAIN || pollEvents(fd, unix.POLLIN, 0) != 0 {
-			return nil
-		} else if !goesOn {
-			return unix.EINTR
+	defer func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) }() // as it has just worked
+	path, thread := []byte("/proc/self/fd/"+strconv.Itoa(named)+"\x00"), unix.Gettid()
+	defer context.AfterFunc(wait, func() {
+		path[0] = 0
+		_ = unix.Tgkill(unix.Getpid(), thread, unix.SIGURG) // which does no harm if it comes late
+	})()
+	for {
+		fd, _, errno := unix.Syscall6(unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(&path[0])), uintptr(flags|unix.O_NOCTTY|unix.O_CLOEXEC), 0, 0, 0)
+		switch {
+		case errno == 0:
+			return int(fd), nil
+		case wait.Err() != nil:
+			return -1, unix.EINTR
+		case errno != unix.EINTR:
+			return -1, errno
 		}
 	}
 }

@@ -22,6 +22,8 @@ type programPipe struct {
 	input bool
 	mu    sync.Mutex
 	taken int64
+	// trace, unless it is nil, leads to the pipe without being an end of it. So its readers can be counted after their input has ended.
+	trace *os.File
 }
 
 // read returns no bytes at the end.
@@ -63,12 +65,35 @@ func (p *hostProgram) written() map[int]int64 {
 // deserted lists the pipes of the program's input that have no reader.
 func (p *hostProgram) deserted() (numbers []int) {
 	for number, pipe := range p.pipes {
-		if pipe.input && pipe.use(checkReaders) != nil {
+		if pipe.input && !pipe.hasReaders() {
 			numbers = append(numbers, number)
 		}
 	}
 	slices.Sort(numbers)
 	return numbers
+}
+
+func (pipe *programPipe) hasReaders() bool {
+	if pipe.trace == nil {
+		return pipe.use(checkReaders) == nil
+	}
+	return useFile(pipe.trace, func(trace int) error {
+		fd, err := unix.Open("/proc/self/fd/"+strconv.Itoa(trace), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+		return checkReaders(fd)
+	}) == nil
+}
+
+// outwaitReaders returns at once if there is no trace.
+func (pipe *programPipe) outwaitReaders(wait context.Context) {
+	if pipe.trace != nil {
+		for pause := (backoff{}); pipe.hasReaders() && pause.wait(wait); {
+		}
+		pipe.trace.Close()
+	}
 }
 
 func checkReaders(fd int) error {
@@ -79,8 +104,10 @@ func checkReaders(fd int) error {
 }
 
 // use fails if this end has been closed.
-func (pipe *programPipe) use(do func(fd int) error) error {
-	raw, err := pipe.ours.SyscallConn()
+func (pipe *programPipe) use(do func(fd int) error) error { return useFile(pipe.ours, do) }
+
+func useFile(file *os.File, do func(fd int) error) error {
+	raw, err := file.SyscallConn()
 	if err != nil {
 		return err
 	}

@@ -91,14 +91,14 @@ func (all *hostPrograms) call(wait context.Context, m message.DescriptorCall, re
 	if p == nil {
 		return unix.ESRCH
 	}
-	last := false
 	switch pipe := p.pipes[m.Descriptor]; {
 	case m.Kind == message.SignalCall:
 		err = all.signal(m.Program, syscall.Signal(m.Size), m.Group)
 	case m.Kind == message.WaitCall:
 		<-p.ended
-		result.Count, result.Written, result.Changed, last = int(p.status), p.written(), true, true
+		result.Count, result.Written, result.Changed = int(p.status), p.written(), true
 		result.Deserted = p.deserted()
+		all.release(m.Program, p)
 	case pipe == nil:
 		err = unix.EBADF
 	case m.Kind == message.WriteCall:
@@ -106,13 +106,12 @@ func (all *hostPrograms) call(wait context.Context, m message.DescriptorCall, re
 	case m.Kind == message.PollCall:
 		err = pipe.awaitDesertion()
 	case m.Kind == message.CloseCall:
-		err, last = pipe.ours.Close(), true
+		err = pipe.ours.Close()
+		all.release(m.Program, p)
+		pipe.outwaitReaders(wait)
 	default:
 		result.Bytes, err = pipe.read()
 		result.Changed = true
-	}
-	if last {
-		all.release(m.Program, p)
 	}
 	return err
 }
@@ -202,6 +201,9 @@ func (p *hostProgram) makeDescriptors(descriptors []message.HostDescriptor) (fil
 		case message.ReadsPipe:
 			theirs, ours, err = os.Pipe()
 			p.pipes[d.Number] = &programPipe{ours: ours, input: true}
+			if err == nil && d.Locked {
+				p.pipes[d.Number].trace, _ = os.OpenFile(descriptorPath(theirs), unix.O_PATH, 0) // or else the lock ends with the bytes
+			}
 		case message.WritesPipe:
 			ours, theirs, err = os.Pipe()
 			p.pipes[d.Number] = &programPipe{ours: ours}

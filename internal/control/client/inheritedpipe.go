@@ -63,18 +63,82 @@ func (d *descriptor) pollOnce(known uint32) bool {
 	return true
 }
 
+// fifoID is zero for any other kind of file.
+func fifoID(fd int) message.PipeID {
+	var stat unix.Stat_t
+	if unix.Fstat(fd, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFIFO {
+		return message.PipeID{}
+	}
+	return message.PipeID{Device: stat.Dev, Inode: stat.Ino}
+}
+
+// lookAtEnds follows a call on a pipe, which may have changed what any of the job's ends of it is ready for.
+func (s *session) lookAtEnds(number int, d *descriptor) []message.Look {
+	looks := d.look(nil, number)
+	visit := func(number, other any) bool {
+		if end := other.(*descriptor); end != d && end.fifo == d.fifo && d.fifo != (message.PipeID{}) {
+			looks = end.look(looks, number.(int))
+		}
+		return true
+	}
+	for number, end := range s.descriptors {
+		visit(number, end)
+	}
+	if s.hostPrograms != nil {
+		s.hostPrograms.opened.Range(visit)
+	}
+	return looks
+}
+
+// look adds nothing for one that is closed.
+func (d *descriptor) look(looks []message.Look, number int) []message.Look {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.numbers) == 0 {
+		return looks
+	}
+	d.looks++
+	return append(looks, message.Look{Descriptor: number, Serial: d.looks, Events: pollEvents(d.numbers[0], pipeEvents, 0)})
+}
+
+// peekAtPipe is a read that neither takes nor waits.
+func peekAtPipe(fd int, data []byte) (int, error) {
+	var scratch [2]int
+	if err := unix.Pipe2(scratch[:], unix.O_CLOEXEC); err != nil {
+		return 0, err
+	}
+	defer unix.Close(scratch[0])
+	defer unix.Close(scratch[1])
+	if count, err := unix.Tee(fd, scratch[1], len(data), unix.SPLICE_F_NONBLOCK); count <= 0 {
+		return 0, err
+	}
+	return unix.Read(scratch[0], data)
+}
+
 // callPipe makes a call on a message.Pipe.
 func callPipe(fd int, m message.DescriptorCall, result *message.DescriptorResult) (err error) {
 	switch m.Kind {
-	case message.ReadCall:
+	case message.ReadCall, message.PeekCall:
 		data := make([]byte, min(m.Size, message.PieceSize))
 		var count int
-		count, err = transferAtOnce(fd, data, false)
+		if m.Kind == message.PeekCall {
+			count, err = peekAtPipe(fd, data)
+		} else {
+			count, err = transferAtOnce(fd, data, false)
+		}
 		result.Bytes = data[:max(0, count)]
 	case message.WriteCall:
 		result.Count, err = transferAtOnce(fd, m.Bytes, true)
+	case message.UnreadCall:
+		result.Count, err = unix.IoctlGetInt(fd, unix.TIOCINQ)
+	case message.PipeSizeCall:
+		command := unix.F_SETPIPE_SZ
+		if m.Size < 0 {
+			command = unix.F_GETPIPE_SZ
+		}
+		result.Count, err = unix.FcntlInt(uintptr(fd), command, int(m.Size))
 	}
-	result.Events, result.Changed = pollEvents(fd, pipeEvents, 0), true
+	result.Changed = true
 	return err
 }
 

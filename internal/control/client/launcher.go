@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -20,6 +21,7 @@ import (
 // Go can do little between a fork and an exec. So a program of the host's that needs more is started by this binary, as a launcher.
 
 // launcherName is its argv[0]. Then come the settings, the program's path and the program's arguments.
+// Each of its variables is named by a number, and has one of the program's for a value. So neither Go's runtime nor a loader obeys those.
 const launcherName = "rookery-launcher"
 
 // hasTerminal reports whether this process has a controlling one. Its programs are in the background there, and would be stopped for good if they used it.
@@ -37,6 +39,10 @@ func startByLauncher(program *message.HostProgram, attributes *syscall.ProcAttr)
 	defer said.Close()
 	settings := fmt.Sprint(len(attributes.Files), program.Umask, program.MostFileSize)
 	attributes.Files = append(attributes.Files, says.Fd())
+	attributes.Env = make([]string, len(program.Env))
+	for i, variable := range program.Env {
+		attributes.Env[i] = strconv.Itoa(i) + "=" + variable
+	}
 	pid, err = syscall.ForkExec(process.Self, append([]string{launcherName, settings, program.Path}, program.Args...), attributes)
 	if says.Close(); err != nil {
 		return 0, err
@@ -83,5 +89,9 @@ func launch(path string, args []string, umask int, mostFileSize uint64) error {
 			return err
 		}
 	}
-	return self.Exec(path, args)
+	environment := os.Environ()
+	for i, numbered := range environment {
+		_, environment[i], _ = strings.Cut(numbered, "=")
+	}
+	return self.ExecWith(path, args, environment)
 }

@@ -11,7 +11,10 @@ import (
 )
 
 // Exec replaces this process by a program, which inherits what this one did. If that fails, the process is only fit to say so and end.
-func Exec(program string, argv []string) error {
+func Exec(program string, argv []string) error { return ExecWith(program, argv, os.Environ()) }
+
+// ExecWith is Exec with another environment.
+func ExecWith(program string, argv, environment []string) error {
 	runtime.LockOSThread() // the mask is a thread's
 	began := Inherited()
 	for sig := abi.Signal(1); sig <= abi.MaxSignal; sig++ {
@@ -29,5 +32,5 @@ func Exec(program string, argv []string) error {
 	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &mask, nil); err != nil {
 		return os.NewSyscallError("sigmask", err)
 	}
-	return os.NewSyscallError("exec", syscall.Exec(program, argv, os.Environ()))
+	return os.NewSyscallError("exec", syscall.Exec(program, argv, environment))
 }

@@ -228,6 +228,11 @@ type Buffered interface {
 	Unread() (int, error)
 }
 
+// BufferedOutside is the same for one that must ask its host.
+type BufferedOutside interface {
+	UnreadOutside(t *node.Task, c *Call) (int, error)
+}
+
 // Awaiter is a File that is not Sized, and keeps its data when a read has a bad buffer. It waits as Read does
 // without taking anything.
 type Awaiter interface {

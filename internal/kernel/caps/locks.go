@@ -26,9 +26,6 @@ func (d *Description) LockName(n *node.Node) node.Name {
 	return d.lockName
 }
 
-// MayHaveLocks reports whether a lock has ever been asked for through the capability.
-func (d *Description) MayHaveLocks() bool { return d.lockName != node.Name{} }
-
 // A lastUnlock drops the locks of a capability that has ended.
 type lastUnlock struct {
 	file    Locker

@@ -74,6 +74,9 @@ func (u *Unread) Apply(t *node.Task, d *Description) (any, error) {
 		}
 		count, err := file.Unread()
 		return int64(count), err
+	case BufferedOutside:
+		count, err := file.UnreadOutside(t, &u.call)
+		return int64(count), err
 	case Endless, Directory:
 	case Sized:
 		size, err := file.Size(t, &u.call)

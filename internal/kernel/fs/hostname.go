@@ -9,16 +9,18 @@ import (
 
 // Where the client of a job that has the host's root finds a file that the job has open, or is opening.
 
-func init() { codec.Register((*openHostFIFO)(nil)) }
+func init() { codec.Register((*openHostFIFO)(nil), askHostID{}, HostID{}) }
 
 // A HostName finds that path. Its zero value is ready.
 type HostName struct {
 	open    opened
 	locator locator
 	namer   Namer
+	ask     node.Ask
 	done    bool
-	// Path is empty if the host has none.
+	// Path is empty if the host has none. It is only where the chip last knew the file to be, so check the ID of what it leads to.
 	Path string
+	ID   HostID
 	// Regular says that the file is one for ShareWithHost. Any other is a directory, or is only named by O_PATH.
 	Regular bool
 }
@@ -36,7 +38,29 @@ func (h *HostName) Step(t *node.Task, d *caps.Description, view *Context) error 
 		}
 		h.open, h.namer.Mounts = file.opened, view.Mounts
 	}
-	return h.find(t)
+	if err := h.find(t); err != nil || h.Path == "" {
+		return err
+	}
+	var err error
+	if h.ID, err = node.Do[HostID](t, &h.ask, h.open.Volume.Anchor, askHostID{h.open.Inode}); err == node.ErrWait {
+		return err
+	} else if h.ID == (HostID{}) {
+		h.Path = ""
+	}
+	return nil
+}
+
+// A HostID has the host's own numbers for a file, which a guest's stat may not show.
+type HostID struct{ Device, Inode uint64 }
+
+// askHostID answers with a HostID, which is zero if the host has yet to make the file. Serve it at the gateway.
+type askHostID struct{ File node.Name }
+
+func (r askHostID) Serve(t *node.Task) (any, error) {
+	if file := gatewayPart.Of(t.Node).files.Look(r.File); file != nil {
+		return HostID{file.seen.ID.Device, file.seen.ID.Inode}, nil
+	}
+	return HostID{}, nil
 }
 
 func (h *HostName) find(t *node.Task) error {

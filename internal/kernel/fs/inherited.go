@@ -30,10 +30,8 @@ type inherited struct {
 	handle
 	file  *regular
 	keeps caps.Ticket // that open, and on this kernel. It is zero if the job has opened it, and this has taken its place
-	// lockedBefore says that the description had asked for locks by then. The folder has those, and so its later ones too.
-	lockedBefore bool
-	host         HostDescription
-	locks        StreamLocks // of the description
+	host  HostDescription
+	locks StreamLocks // of the description
 }
 
 // Inherit returns a capability with these flags and this offset, for a host's description of a file that this kernel has just opened. It uses the
@@ -53,10 +51,10 @@ func Inherit(n *node.Node, file caps.Ticket, flags uint32, offset int64, host Ho
 	return root
 }
 
-// ShareWithHost is for a root description of which HostName has given a path, and whose offset the caller has. The host's has the same one.
+// ShareWithHost is for a root description of which HostName has given a path, that owns no lock, and whose offset the caller has. The host's has the same one.
 func ShareWithHost(d *caps.Description, host HostDescription) {
 	open := d.File().(*regular)
-	d.Wrap(&inherited{handle: handle{opened: open.opened}, file: open, host: host, lockedBefore: d.MayHaveLocks()})
+	d.Wrap(&inherited{handle: handle{opened: open.opened}, file: open, host: host})
 }
 
 // HostDescriptionOf returns nil unless a description is a folder's file, and the host's own.
@@ -158,6 +156,9 @@ func (f *inherited) Sync(t *node.Task, c *caps.Call) error {
 func (f *inherited) LockOutside(t *node.Task, c *caps.Call, l OutsideLock) (abi.Flock, error) {
 	return f.host.LockOutside(t, c, l)
 }
+
+// LocksOnlyRootOutside implements rootLockedOutside. The folder has all other locks.
+func (f *inherited) LocksOnlyRootOutside() {}
 
 // Locks is for lockable.
 func (f *inherited) Locks() *StreamLocks { return &f.locks }

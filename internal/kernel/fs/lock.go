@@ -363,7 +363,7 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 		f.outside = cmp.Or(f.outside, &outsideLocking{request: *request})
 		return f.outside.step(t, d)
 	}
-	return nil, f.ask.Do(t, lockHome(t.Node, file), request)
+	return askOwned(t, d, &f.ask, request, func(o *ownedLocks) { o.whole = f.Type != abi.F_UNLCK })
 }
 
 // RecordLock is the Operation of fcntl's locks. A test's answer is an abi.Flock.
@@ -394,8 +394,11 @@ func (r *RecordLock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if isLockedOutside(d, r.PID) {
 		r.outside = cmp.Or(r.outside, &outsideLocking{request: *request})
 		return r.outside.step(t, d)
+	} else if r.PID != 0 {
+		return node.Do[any](t, &r.ask, lockHome(t.Node, file), request)
 	}
-	return node.Do[any](t, &r.ask, lockHome(t.Node, file), request)
+	all := r.Lock.Whence == abi.SEEK_SET && r.Lock.Start == 0 && r.Lock.Len == 0
+	return askOwned(t, d, &r.ask, request, func(o *ownedLocks) { o.ranges = r.Lock.Type != abi.F_UNLCK || o.ranges && !all })
 }
 
 func (r *RecordLock) resolve(t *node.Task, d *caps.Description) (lock, error) {

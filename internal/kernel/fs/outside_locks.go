@@ -33,10 +33,44 @@ type LockedOutside interface {
 	LockOutside(t *node.Task, c *caps.Call, l OutsideLock) (abi.Flock, error)
 }
 
+// rootLockedOutside is a LockedOutside that takes only the locks which its root description owns.
+type rootLockedOutside interface{ LocksOnlyRootOutside() }
+
+// ownedLocks is what a regular file's root description may own in its folder.
+type ownedLocks struct {
+	asking        int
+	whole, ranges bool
+}
+
+// OwnsLocks reports whether a description may own a lock in its folder, or is asking for one. No other description can be given that.
+func OwnsLocks(d *caps.Description) bool {
+	file, isRegular := d.File().(*regular)
+	return isRegular && !d.Cap.Derived && file.owned != ownedLocks{}
+}
+
+// askOwned is Ask.Do for a lock that the description is to own. It has note record a change that has been made.
+func askOwned(t *node.Task, d *caps.Description, ask *node.Ask, request *setLock, note func(*ownedLocks)) (any, error) {
+	owned := new(ownedLocks)
+	if file, isRegular := d.File().(*regular); isRegular && !d.Cap.Derived {
+		owned = &file.owned
+	}
+	if !ask.Begun() {
+		owned.asking++
+	}
+	answer, err := node.Do[any](t, ask, lockHome(t.Node, request.File), request)
+	if err != node.ErrWait {
+		owned.asking--
+	}
+	if err == nil && !request.Test {
+		note(owned)
+	}
+	return answer, err
+}
+
 // isLockedOutside reports whether a lock of a process, or with pid 0 of the open file, goes to a LockedOutside.
 func isLockedOutside(d *caps.Description, pid int32) bool {
-	if f, isInherited := d.File().(*inherited); isInherited { // its folder has all other locks
-		return pid == 0 && !d.Cap.Derived && !f.lockedBefore
+	if _, only := d.File().(rootLockedOutside); only {
+		return pid == 0 && !d.Cap.Derived
 	}
 	_, outside := d.File().(LockedOutside)
 	return outside

@@ -20,6 +20,7 @@ func init() { codec.Register((*regular)(nil), WasCreated{}, (*followingOutput)(n
 // with its process. It holds its inode.
 type regular struct {
 	handle
+	owned ownedLocks
 	// Once it has moved, the hold is still that of the kernel holder, so that it never lapses on the way.
 	moved   bool
 	holder  node.ID

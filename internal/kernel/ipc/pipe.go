@@ -14,7 +14,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*pipeEnd)(nil), PipeSize{}) }
+func init() { codec.Register((*pipeEnd)(nil), (*PipeSize)(nil)) }
 
 const (
 	pipeDevice      = 0xe
@@ -381,10 +381,23 @@ type PipeSize struct {
 	Size uint32
 	// Most is as far as the caller may make it grow.
 	Most uint64
+
+	call caps.Call
+}
+
+// An OutsidePipe is one of a host's.
+type OutsidePipe interface {
+	// SizeOutside sets the size unless that is negative, and returns it.
+	SizeOutside(t *node.Task, c *caps.Call, size int64) (int, error)
 }
 
 // Apply implements caps.Operation.
-func (s PipeSize) Apply(t *node.Task, d *caps.Description) (any, error) {
+func (s *PipeSize) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if outside, is := d.File().(OutsidePipe); is && s.Set {
+		return outside.SizeOutside(t, &s.call, int64(s.Size))
+	} else if is {
+		return outside.SizeOutside(t, &s.call, -1)
+	}
 	e, ok := d.File().(*pipeEnd)
 	if !ok {
 		return nil, abi.EBADF

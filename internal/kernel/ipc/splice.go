@@ -19,6 +19,9 @@ type Source interface {
 	MadeRoom(n *node.Node)
 }
 
+// A Peeker is a Source of which a read that is caps.Copied takes nothing.
+type Peeker interface{ Peeks() }
+
 // Splice is the Operation that moves bytes from a stream to another file. Its answer is how many, an int.
 //
 // Invariant: a byte that has left the source is either written or put back, before the Operation ends and
@@ -82,9 +85,9 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 	if err == node.ErrWait {
 		return 0, err
 	}
-	if s.Keep {
+	if _, peeks := source.(Peeker); s.Keep && !peeks {
 		source.Rewind(t.Node, s.data)
-	} else if count < len(s.data) {
+	} else if !s.Keep && count < len(s.data) {
 		source.Rewind(t.Node, s.data[count:])
 	}
 	source.Activity().Release()

@@ -14,19 +14,22 @@ import (
 // What a program of the host's gets for each descriptor of its process.
 //
 // Invariant: it gets the host's own description wherever the host has the file, and the job uses that same one from then on.
-// Only what exists on the chip alone is relayed.
+// Only what exists on the chip alone is relayed. So is a description that owns a lock in its folder, which no other could take over.
 
 func init() { codec.Register((*examining)(nil), (*examine)(nil), finding{}) }
 
 // examining has each of a process's descriptions examined. It has a task of its own, which no signal interrupts.
 type examining struct {
-	run   *RunOnHost
-	round node.Round
-	done  bool
+	run         *RunOnHost
+	show, round node.Round
+	done        bool
 }
 
 func (e *examining) Serve(t *node.Task) (any, error) {
 	if r := e.run; e.round.Len() == 0 {
+		if err := r.job.showFolders(t, &e.show); err != nil { // so that the host has made the files
+			return nil, err
+		}
 		for _, d := range r.Descriptors {
 			e.round.Ask(t, d.Ticket.Cap.Where(t.Node), d.Ticket.Cap.Request(&examine{Job: r.Job, View: r.job.view}))
 		}
@@ -44,15 +47,15 @@ type examine struct {
 	Job  node.Name
 	View fs.Context
 
-	name, again fs.HostName
-	open        node.Ask
-	closing     caps.Call
+	name    fs.HostName
+	open    node.Ask
+	closing caps.Call
 }
 
-// A finding has the host's own descriptor, if there is one. Or else it says whether the file's bytes can be lent.
+// A finding has the host's own descriptor, if there is one. Or else it says whether the file's bytes can be lent, and whether it owns a lock.
 type finding struct {
-	Own      *message.HostDescriptor
-	Lendable bool
+	Own              *message.HostDescriptor
+	Lendable, Locked bool
 }
 
 func clients(number int) finding {
@@ -72,7 +75,7 @@ func (e *examine) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, err
 	}
 	d.Position.Unlock(t)
-	found.Lendable = sized || sourceOf(d) != nil
+	found.Lendable, found.Locked = sized || sourceOf(d) != nil, fs.OwnsLocks(d)
 	return found, nil
 }
 
@@ -102,10 +105,10 @@ func (e *examine) share(t *node.Task, d *caps.Description) (finding, error) {
 		}
 		return clients(host.descriptor), nil
 	}
-	if err := e.name.Step(t, d, &e.View); err != nil || e.name.Path == "" {
+	if err := e.name.Step(t, d, &e.View); err != nil || e.name.Path == "" || !e.open.Begun() && fs.OwnsLocks(d) {
 		return finding{}, err
 	}
-	file := message.HostOpen{Path: e.name.Path, Flags: d.Flags}
+	file := message.HostOpen{Path: e.name.Path, Flags: d.Flags, Device: e.name.ID.Device, Inode: e.name.ID.Inode}
 	if d.Cap.Rights.Has(caps.MayRead | caps.MayWrite) {
 		file.Flags |= abi.O_RDWR
 	} else if d.Cap.Rights.Has(caps.MayWrite) {
@@ -118,13 +121,11 @@ func (e *examine) share(t *node.Task, d *caps.Description) (finding, error) {
 	number, err := node.Do[int](t, &e.open, e.Job.Home, &opening{Job: e.Job, File: file})
 	if err == node.ErrWait {
 		return finding{}, err
-	} else if err != nil { // as if its mode no longer allows that
+	} else if err != nil { // as if its mode no longer allows that, or another has taken its name
 		return finding{}, nil
 	}
 	host := newFarDescription(e.Job, number)
-	if err := e.again.Step(t, d, &e.View); err != nil {
-		return finding{}, err
-	} else if e.again.Path != e.name.Path { // it was moved meanwhile, so the client may have opened another
+	if e.closing.Ask.Begun() || fs.OwnsLocks(d) { // one has been asked for meanwhile
 		return finding{}, host.Close(t, &e.closing)
 	}
 	fs.ShareWithHost(d, host)
@@ -150,7 +151,7 @@ func (r *RunOnHost) describe(d SharedDescriptor, found finding) (message.HostDes
 	s, c := r.job.streams, d.Ticket.Cap
 	reads, writes := c.Rights.Has(caps.MayRead), c.Rights.Has(caps.MayWrite)
 	if reads && writes { // a pipe has one direction
-		reads, writes = d.Number == 0, d.Number == 1 || d.Number == 2
+		reads, writes = d.Number == 0, d.Number == 1 || d.Number == 2 || found.Locked && d.Number > 2
 	}
 	switch {
 	case reads && s.keyboard != nil && c == s.outputs[0]: // the keys are for whoever comes next
@@ -165,6 +166,6 @@ func (r *RunOnHost) describe(d SharedDescriptor, found finding) (message.HostDes
 	if i := slices.IndexFunc(r.relays, func(lower *relay) bool { return lower.ticket.Cap == c && lower.kind == kind }); i >= 0 {
 		return message.HostDescriptor{Kind: message.CopyOfLower, Of: r.relays[i].number}, true
 	}
-	r.relays = append(r.relays, &relay{run: r, number: d.Number, kind: kind, ticket: d.Ticket})
-	return message.HostDescriptor{Kind: kind}, true
+	r.relays = append(r.relays, &relay{run: r, number: d.Number, kind: kind, ticket: d.Ticket, locked: reads && found.Locked})
+	return message.HostDescriptor{Kind: kind, Locked: reads && found.Locked}, true
 }

@@ -38,6 +38,9 @@ func sourceOf(d *caps.Description) ipc.Source {
 	if terminal, is := d.File().(interface{ Typed() ipc.Source }); is {
 		return terminal.Typed()
 	}
+	if _, peeks := d.File().(ipc.Peeker); peeks { // a loan would never take its bytes
+		return nil
+	}
 	source, _ := d.File().(ipc.Source)
 	return source
 }

@@ -49,17 +49,24 @@ func (o *opening) Serve(t *node.Task) (any, error) {
 type openingFIFO struct {
 	opening
 	Stat abi.Stat
+	pipe *inheritedPipe
 }
 
 func (o *openingFIFO) Serve(t *node.Task) (any, error) {
-	number, err := o.opening.Serve(t)
+	_, err := o.opening.Serve(t)
+	if o.call == nil {
+		return nil, err
+	} else if o.pipe == nil { // from now on, so that it misses no look
+		o.pipe = newInheritedPipe(o.call.job, o.call.request.Descriptor, o.Stat)
+	}
 	if err != nil {
+		if err != node.ErrWait {
+			o.pipe.forget()
+		}
 		return nil, err
 	}
-	j := o.call.job
-	j.inherited.fifos++
-	d := message.Descriptor{Number: number.(int), Path: o.File.Path, Flags: o.File.Flags, Pipe: &message.Pipe{Events: o.call.result.Events}}
-	return openHostsPipe(t.Node, j, d, o.Stat), nil
+	o.call.job.inherited.fifos++
+	return o.pipe.open(t.Node, o.File.Flags, o.File.Path), nil
 }
 
 func newFarDescription(job node.Name, number int) *hostDescription {

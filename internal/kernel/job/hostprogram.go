@@ -174,6 +174,9 @@ type relay struct {
 	kind   message.HostDescriptorKind
 	ticket caps.Ticket
 	task   *node.Task
+	// locked is as in a message.HostDescriptor. The ticket, and so the lock, is then kept until closing is answered.
+	locked  bool
+	closing *hostCall
 
 	ask node.Ask
 	// call is the read of the program's output, or else the wait until its input has no reader.
@@ -195,12 +198,17 @@ func (r *relay) Serve(t *node.Task) (any, error) {
 	if r.kind == message.ReadsPipe {
 		move = r.lendIn
 	}
-	if move(t) == node.ErrWait {
+	if r.closing == nil {
+		if move(t) == node.ErrWait {
+			return nil, node.ErrWait
+		}
+		r.closing = r.callHost(t, message.DescriptorCall{Kind: message.CloseCall})
+		r.run.job.inherited.relays--
+	}
+	if r.locked && r.closing.await(t) == node.ErrWait {
 		return nil, node.ErrWait
 	}
-	r.callHost(t, message.DescriptorCall{Kind: message.CloseCall})
 	caps.Discard(t.Node, []caps.Ticket{r.ticket})
-	r.run.job.inherited.relays--
 	return nil, nil
 }
 

@@ -129,6 +129,7 @@ func (h *hostCall) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	h.done = true
+	h.job.inherited.noteLooks(t.Node, h.result.Looks)
 	h.waiters.WakeAll()
 	return nil, nil
 }

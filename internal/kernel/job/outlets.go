@@ -33,6 +33,6 @@ func (all outlets) stalled(n *node.Node) bool {
 			return false
 		}
 		p, isPipe := d.File().(*inheritedPipe)
-		return isPipe && p.events&(abi.POLLOUT|pipeEnds) == 0 && p.activity.Awaited()
+		return isPipe && p.events()&(abi.POLLOUT|pipeEnds) == 0 && p.activity.Awaited()
 	})
 }

@@ -50,7 +50,7 @@ func fcntlPipeSize(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	size, err := apply[int](c, ipc.PipeSize{Set: c.Int(1) == abi.F_SETPIPE_SZ, Size: uint32(c.Args[2]), Most: most})
+	size, err := apply[int](c, &ipc.PipeSize{Set: c.Int(1) == abi.F_SETPIPE_SZ, Size: uint32(c.Args[2]), Most: most})
 	return uint64(size), err
 }
 

@@ -102,11 +102,21 @@ const (
 	WaitCall     // for its end. The Count is its wait status
 	OpenCall     // of a new Descriptor. That of a FIFO may wait, and fails with EINTR if it is cancelled
 	CancelCall   // of the wait of the call with this Serial. It has no answer of its own
+	PeekCall     // at up to Size bytes of a pipe
+	UnreadCall   // for the Count of a pipe's bytes
+	PipeSizeCall // for the Count that it can hold, which is first set to Size unless that is negative
 )
 
 // FollowsOutput reports whether another program could take the call for a sign that the job's earlier output has been written.
 func (k CallKind) FollowsOutput() bool {
 	return k == WriteCall || k == LockCall || k == CloseCall || k == StartCall || k == OpenCall
+}
+
+// A Look is what poll has given for a Pipe. Of two at one Descriptor, the later has the higher Serial.
+type Look struct {
+	Descriptor int
+	Serial     uint64
+	Events     uint32
 }
 
 // A DescriptorResult answers the DescriptorCall with its Serial.
@@ -121,8 +131,8 @@ type DescriptorResult struct {
 	Bytes    []byte
 	Count    int
 	Obstacle abi.Flock
-	// Events are what poll gives for a Pipe, after the call.
-	Events uint32
+	// Looks follow a call on a Pipe. There is one for each of the job's ends of it.
+	Looks []Look
 	// Written is how many bytes a Program had put into each of its pipes when it ended.
 	Written map[int]int64
 	// Deserted are the pipes for its input that no process had any more by then.

@@ -19,6 +19,8 @@ type HostDescriptor struct {
 	Kind   HostDescriptorKind
 	Of     int
 	Open   *HostOpen // for OpensPath
+	// Locked says that a ReadsPipe stands for a description with a lock. Its CloseCall is answered only once it has no reader.
+	Locked bool
 }
 
 // A HostOpen has the client open a file that the job has open, or is opening. It makes none, and follows no link at the end of the path.
@@ -28,6 +30,8 @@ type HostOpen struct {
 	// Type, unless it is 0, is what the file must be. Offset is for a regular one.
 	Type   uint32
 	Offset int64
+	// Device and Inode say which file it must be, since another may have taken the name. They are zero for a FIFO that is being opened.
+	Device, Inode uint64
 }
 
 // HostDescriptorKind says what that is.
