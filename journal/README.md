@@ -119,6 +119,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [unmap.md](unmap.md): an unmap asks the holders, all at once.
 - [changing-alone.md](changing-alone.md): blocks of descriptors and loans of small ranges, which a kernel changes with no message.
 - [one-memory.md](one-memory.md): kernels that lend each other allowance, what happens when there is none, and a job's own limits.
+- [who-is-killed.md](who-is-killed.md): one rule for kills while hosts change, the steps to it, and its simulation. It is not built yet.
 - [revoke.md](revoke.md): a whole derivation tree has one home, so a revoke walks no chain.
 - [reference-counts.md](reference-counts.md): references to an open file are counted by generation.
 - [names-and-grants.md](names-and-grants.md): names in a directory are granted by suffix.
@@ -169,6 +170,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [folder-server.md](folder-server.md): which process serves a folder, the ledger, conflicts, what inotify misses, and what it all costs.
 - [upgrades.md](upgrades.md): carrying a chip across releases by an archive.
 - [another-reader-of-stdin.md](another-reader-of-stdin.md): a read of stdin waits for the host, unless the job seems to be alone.
+- [a-displaced-client.md](a-displaced-client.md): how a successor stops a client that was paused, and whose the bytes are that a lost one had sent ahead.
 - [standard-streams.md](standard-streams.md): a piped stdin is sent ahead without being consumed, and a redirected output is a file to the job.
 - [strict-inputs.md](strict-inputs.md): how chip files, flags and images are read and bounded, and how names are printed.
 - [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.
