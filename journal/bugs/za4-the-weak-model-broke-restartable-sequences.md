@@ -14,6 +14,8 @@
 | to give each thread a CPU of its own | No two would then meet in a sequence, and a missing abort handler would never show |
 | a fence at every switch | That is sequential consistency |
 
+A mask of all CPUs is kept as no mask, so at first a chip of one core gave a seed another run than a larger one. `TestASeedGivesOneRunWhateverTheChipDoes` showed that.
+
 **Test** `TestThreadsOfOneCPUNeedNoFence`.
 
 **Cost** A program that uses either shows fewer weak outcomes among its other threads.

@@ -31,10 +31,11 @@ func (c *Call) loadCPUSet(addr, size uint64) (set node.Set, err error) {
 			set = append(set, node.ID(id))
 		}
 	}
-	switch len(set) {
-	case 0:
+	switch {
+	case len(set) == 0:
 		return nil, abi.EINVAL
-	case c.Node.Kernels():
+	case c.Thread.Role != nil && len(set) == 1 && mask[0] == 1: // a seed gives the same run on a chip of one core
+	case len(set) == c.Node.Kernels():
 		return nil, nil
 	}
 	return set, nil
