@@ -15,19 +15,22 @@ const (
 	bytesPerName   = 1 << 10
 	// memoryPerFile is how much of its core's memory a kernel needs to be sure to take one more file, or name.
 	memoryPerFile = 2 << 10
+	// Extended attributes may have a quarter of that memory, and each takes some more than its name and value.
+	memoryPerAttributeByte, attributeOverhead = 4, 64
 )
 
 // A Spread chooses the kernels on which a Writer makes its files.
 //
 // Invariant: no kernel gets more than three quarters of the files that it is sure to take, while another has less than that.
 type Spread struct {
-	// room is how many files each is sure to take, and made how many it has been given.
+	// room is how many files each is sure to take, and made how many it has been given. One with attributes counts as several.
 	room, made []int
 	// enough is the room of those that take turns. A directory's names all stay where it was made, and one may have all the files.
 	enough int
 
 	kernel               int
 	bytesHere, namesHere int
+	hasJustFilled        bool // the last entry has made it crowded
 }
 
 // NewSpread is for so many files at most, on kernels whose cores have some memory.
@@ -51,11 +54,22 @@ func (s *Spread) place(next *archive.Entry) (kernel int, moves bool) {
 	if next.Type() != abi.S_IFDIR && s.bytesHere < s.namesHere*smallFile {
 		due = mostPerKernel
 	}
-	if moves = s.bytesHere >= due || s.isCrowded(s.kernel) && (s.namesHere >= stint || s.made[s.kernel] == s.room[s.kernel]/4*3); moves {
+	if moves = s.bytesHere >= due || s.isCrowded(s.kernel) && (s.namesHere >= stint || s.hasJustFilled); moves {
 		s.bytesHere, s.namesHere, s.kernel = 0, 0, s.nextKernel()
 	}
-	s.made[s.kernel]++
+	wasCrowded := s.isCrowded(s.kernel)
+	s.made[s.kernel] += weightOf(next)
+	s.hasJustFilled = !wasCrowded && s.isCrowded(s.kernel)
 	return s.kernel, moves
+}
+
+// weightOf is for how many files an entry counts. Files and attributes have a budget each, and it goes by the one that it takes more of.
+func weightOf(e *archive.Entry) int {
+	bytes := 0
+	for _, x := range e.Xattrs {
+		bytes += len(x.Name) + len(x.Value) + attributeOverhead
+	}
+	return max(1, (bytes*memoryPerAttributeByte+memoryPerFile-1)/memoryPerFile)
 }
 
 func (s *Spread) isCrowded(kernel int) bool { return s.made[kernel] >= s.room[kernel]/4*3 }

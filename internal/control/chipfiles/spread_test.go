@@ -37,3 +37,15 @@ func TestNoKernelGetsMoreFilesThanItTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestNoKernelGetsMoreAttributesThanItTakes(t *testing.T) {
+	const files, size = 36_000, 1000
+	memory := []uint64{128 << 20, 96 << 20, 96 << 20}
+	s, taken := NewSpread(memory, files), make([]uint64, len(memory))
+	for i := range files {
+		kernel, _ := s.place(&archive.Entry{Mode: abi.S_IFREG, Xattrs: []*archive.Xattr{{Value: make([]byte, size)}}})
+		if taken[kernel] += size + attributeOverhead; taken[kernel] > memory[kernel]/4 {
+			t.Fatalf("kernel %d is full at file %d", kernel, i)
+		}
+	}
+}
