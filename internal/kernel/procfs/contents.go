@@ -33,11 +33,11 @@ func readStrings(t *node.Task, q *fs.Query, d *proc.Description, start, end uint
 // cmdline shows the arguments as they are now. A program that has overwritten their last zero has set a title,
 // which may run on into the environment.
 func cmdline(t *node.Task, q *fs.Query, d *proc.Description, _ processFile) (string, error) {
-	if !hasProgram(d) {
-		return terminated(command(d).Argv), nil
-	}
 	at := command(d).Layout
 	length := int(at.Environment - at.Arguments)
+	if !hasProgram(d) || length <= 0 { // one that stands for a program of the host's has no strings
+		return terminated(command(d).Argv), nil
+	}
 	text, err := readStrings(t, q, d, at.Arguments, max(at.Environment, min(at.EnvironmentEnd, at.Arguments+vm.PageSize)), command(d).Argv)
 	if len(text) < length || text[length-1] == 0 {
 		return string(text[:min(length, len(text))]), err
