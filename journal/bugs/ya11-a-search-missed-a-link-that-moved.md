@@ -10,6 +10,9 @@
 
 **Test** `TestASearchFindsALinkThatMovesIntoADirectoryWhichItHasRead`.
 
+That first made a replay wait for any file that a job had written and removed, for as long as the host kept saving files in a large folder (ob6, found by a model that tried this fix).
+So a server now tells the gateway if a file had no other link, and such a file is not sought: `TestOnlyAFileThatHadAnotherLinkIsSought`.
+
 **Cost** One more `stat` of each directory. If the host never stops changing names in the folder, such a replay waits until it does.
 
 **Left** A link outside the folder is not looked for. Where directories have times of whole seconds, a move within the second of an earlier change is not seen.

@@ -289,6 +289,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	j.answered = result.Number
 	g.takeUsers(f, c, result)
 	j.changes.Get(result.Number).message.Rivalled = result.Rivalled
+	j.changes.Get(result.Number).message.TookLast = result.TookLast
 	j.changes.Get(result.Number).left = [...]foldermsg.State{result.File, result.To}
 	if len(j.awaiting) > 0 && j.awaiting[0].number == result.Number {
 		j.awaiting[0].done, j.awaiting[0].errno, j.awaiting[0].mirrored = true, result.Errno, result.Mirrored

@@ -397,6 +397,7 @@ func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, 
 		return err
 	}
 	a.destroyed(p.found)
+	a.result.TookLast = p.found.links == 1 && a.isExpected(t, p.found)
 	if !p.found.isDir() && p.found.links > 1 {
 		state.ID = p.found.id
 	}

@@ -37,6 +37,8 @@ type replayedFile struct {
 	path   string
 	inStep bool
 	ctime  int64 // as it was found
+	// lostAll says that an earlier server has seen its last link go.
+	lostAll bool
 	// met is its version when the replay came to the first change of its bytes, or nil. A copy of the folder has that too.
 	met *foldermsg.Version
 	// presumed says that the user has been told of an append that is only presumed to have been made.

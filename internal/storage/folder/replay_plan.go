@@ -66,7 +66,7 @@ func (r *replay) unlinkedFiles() map[foldermsg.FileID]*replayedFile {
 		isOldAndWritten := len(f.byteChanges) > 0 && f.byteChanges[0].Op != foldermsg.Create
 		isNamed := f.path != "" || slices.ContainsFunc(f.names, func(n nameSpan) bool { return n.until > r.reached })
 		// With no time of birth, another file that has taken its inode would pass for it.
-		if isOldAndWritten && !isNamed && f.id.Birth != 0 {
+		if isOldAndWritten && !isNamed && !f.lostAll && f.id.Birth != 0 {
 			files[f.id] = f
 		}
 	}
@@ -106,10 +106,12 @@ func (h *nameHistory) add(c foldermsg.Change) {
 		f.generation, h.generations[c.Generation] = c.Generation, true
 	case foldermsg.Remove:
 		f.take(from, c.Number)
+		f.lostAll = c.TookLast
 	case foldermsg.Link:
 		h.give(f, to, c.Number)
 	case foldermsg.Rename, foldermsg.Exchange:
 		other.take(to, c.Number)
+		other.lostAll = c.TookLast
 		h.move(f, from, to, c.Number)
 		if c.Op == foldermsg.Exchange {
 			h.move(other, to, from, c.Number)

@@ -354,6 +354,25 @@ func TestASearchFindsALinkThatMovesIntoADirectoryWhichItHasRead(t *testing.T) {
 	expect(t, "where it is found", sought.path, "read/deep/unread/link")
 }
 
+func TestOnlyAFileThatHadAnotherLinkIsSought(t *testing.T) {
+	g := serving(t, "echo old >alone; echo old >linked; ln linked other; echo old >replaced; echo new >new")
+	history := nameHistory{replay: &replay{files: map[foldermsg.Handle]*replayedFile{}}, above: map[string]bool{}, moves: map[string][]move{}}
+	linked := g.target("linked").Seen.ID
+	for _, name := range []string{"alone", "linked", "replaced"} {
+		history.add(*g.made(writing(foldermsg.Append, g.target(name), 4, "job\n")))
+		c := g.removing(name)
+		if name == "replaced" {
+			c = g.naming(foldermsg.Rename, "new", name)
+		}
+		c.TookLast = g.change(c).TookLast
+		history.add(*c)
+	}
+	history.reached = g.number
+	if sought := history.unlinkedFiles(); len(sought) > 1 || sought[linked] == nil && linked.Birth != 0 {
+		t.Errorf("these are sought: %v", sought)
+	}
+}
+
 func TestAReplayWaitsForAllItsChanges(t *testing.T) {
 	g := serving(t, "")
 	create := g.creating("tmp", unix.S_IFREG|0o644)

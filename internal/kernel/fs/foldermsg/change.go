@@ -151,6 +151,8 @@ type Change struct {
 	LeftCtime int64
 	// Rivalled, in a change that is sent again, says that its Result had that set, or that the host has been seen to write File since.
 	Rivalled bool
+	// TookLast, in a change that is sent again, is that of its Result.
+	TookLast bool
 	// Generation, in a Create that is sent again, is that of its latest Result.
 	Generation Generation
 	File, To   Target
@@ -208,6 +210,8 @@ type Result struct {
 	NoRoom abi.Errno
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
 	Resend bool
+	// TookLast says that the file which the change has removed or replaced had no other link.
+	TookLast bool
 	// Rivalled says that a program on the host had File open for writing.
 	Rivalled bool
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
