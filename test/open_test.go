@@ -26,8 +26,21 @@ const (
 // hostProgram finds the commands of a reproducer that a host may lack.
 var hostProgram = regexp.MustCompile(`(?m)^(python3|gcc|strace)\b`)
 
+// needsLine lists what else it needs: root, and time if it takes too long for every run.
+var needsLine = regexp.MustCompile(`(?m)^# Needs: .+$`)
+
+// slowVariable, in the environment, has those run too.
+const slowVariable = "ROOKERY_TEST_SLOW"
+
 // needWhatItUses skips a reproducer that this host cannot run. Any other failure to set it up fails the test.
 func needWhatItUses(t *testing.T, script []byte) {
+	needs := needsLine.Find(script)
+	if bytes.Contains(needs, []byte("time")) && os.Getenv(slowVariable) == "" {
+		t.Skip("expected to fail, and slow: set " + slowVariable)
+	}
+	if bytes.Contains(needs, []byte("root")) {
+		need.Root(t, "for its namespaces and disks")
+	}
 	need.Programs(t, hostProgram.FindAllString(string(script), -1)...)
 	if bytes.Contains(script, []byte("unshare -Urm")) {
 		needMounts(t)

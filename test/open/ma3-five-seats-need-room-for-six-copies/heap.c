@@ -1,0 +1,1 @@
+../rigs/heap-of-ma1.c

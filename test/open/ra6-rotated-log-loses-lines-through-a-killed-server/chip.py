@@ -1,0 +1,1 @@
+../rigs/chip-of-ra10.py

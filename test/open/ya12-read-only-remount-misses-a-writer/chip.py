@@ -1,0 +1,1 @@
+../rigs/chip-of-ya1.py
