@@ -18,6 +18,6 @@ and loses an entry in 12 steps without it. A leader writes what it has spared af
 
 **Tests** `TestALateHostIsWaitedForBesideAnOldDisk`, with a planted bug, and `TestASparedDiskSoonHasAllEntries`.
 Two tests changed. `TestAHostIsKeptThoughNoSeatWasRefusedRoom` wanted a host removed after all others had rebooted, and now wants that refused until the host is replaced.
-The planted bug `LostSeatsAreGood` is now stopped by the new rule too, so its row switches both off.
+The planted bug `LostSeatsAreGood` no longer leads to a removal, since the new rule stops that too. So its test also asks each seat what it takes itself for.
 
 **Cost** If all hosts lose power and one never returns, a chip with three seats waits until it is replaced, where it went on after 20 s. The manual said so already. On several hosts, each busy kernel syncs its own log once a second.

@@ -162,6 +162,11 @@ func TestASecondLostHostIsWaitedFor(t *testing.T) {
 	if s.Change(replica.Change{Kind: replica.Lose, Host: 1}) {
 		t.Fatal("it was removed")
 	}
+	for id, status := range s.Census() {
+		if len(status.Seating.Unproven) > 0 {
+			t.Fatalf("instance %d takes an empty seat for sound", id)
+		}
+	}
 	s.MendHost(1)
 	s.must(l.finish())
 }
