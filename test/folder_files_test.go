@@ -219,3 +219,28 @@ func TestADefaultACLTakesThePlaceOfAJobsUmask(t *testing.T) {
 	const list = `find . -mindepth 1 | LC_ALL=C sort | xargs getfacl -nE`
 	expect(t, "what the host has", onHost(t, chip, list), onHost(t, host, list))
 }
+
+func TestAnUnnamedFileIsPublishedInAnyDirectory(t *testing.T) {
+	t.Parallel()
+	program := compile(t, crossCompiler, "testdata/publish.c")
+	for name, setUp := range map[string]string{"default ACL": "setfacl -d -m g::rwx .", "append-only": "chattr +a ."} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			if err := exec.Command("env", append([]string{"-C", dir}, strings.Fields(setUp)...)...).Run(); err != nil {
+				t.Skip(setUp, ": ", err)
+			}
+			t.Cleanup(func() { onHost(t, dir, "chattr -a . 2>/dev/null || :") })
+			expect(t, "the mode that the job sees", begin(t, runInImage(t, "--dir", dir, program)).ends(0), "755\n")
+			expect(t, "what the host has", onHost(t, dir, "ls -A; stat -c %a tool; cat tool"), "tool\n755\nwhole\n")
+		})
+	}
+}
+
+func TestAJobRemovesADraftThatAnotherChipHasLeft(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, "mkdir out; echo half >out/.rookery-draft-fd836d1477e39480-1b0000")
+	begin(t, runInImage(t, "--dir", dir, "rm", "-r", "out")).ends(0)
+	expect(t, "the folder", onHost(t, dir, "ls -A"), "")
+}

@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -95,5 +96,27 @@ func TestAFollowerKnowsWhetherTheChangesAreInTheFolder(t *testing.T) {
 	follower.ends(0)
 	other.ends(0)
 	expect(t, "the folder", onHost(t, dir, "cat result other"), "made\nlater\n")
+	client.ends(0)
+}
+
+func TestLogsDoNotRunAheadOfAKilledBackgroundServer(t *testing.T) {
+	t.Parallel()
+	hosts, _, addresses, key := startHostsOf(t, equalCores(3))
+	dir, home := t.TempDir(), laptopStore(t)
+	far := func(verb string, args ...string) *exec.Cmd {
+		return rookery(t).With("ROOKERY_HOME", home).Command(within(t, 1), append([]string{verb, "--connect", addresses[0], "--key", key}, args...)...)
+	}
+	run(t, far("exec", "--detach", "--name", "j", "--dir", dir, compile(t, crossCompiler, "testdata/late_store.c"), "stored"))
+	waitUntil(t, "the job has begun", func() bool { return strings.Contains(run(t, on(t, hosts[0], "exec", "ls", "/tmp")), "made-") })
+	killBackgroundServers(t, home)
+	follower := begin(t, far("logs", "-f", "j"))
+	run(t, on(t, hosts[0], "exec", "sh", "-c", ": >/tmp/go"))
+	follower.awaitSaid("out of reach")
+	expect(t, "the output, with a word", begin(t, far("logs", "j")).ends(0, "out of reach"), "stored\n")
+	client := begin(t, far("attach", "j"))
+	follower.await("stored")
+	expect(t, "the folder", onHost(t, dir, "cat result"), "made\n")
+	run(t, on(t, hosts[0], "exec", "sh", "-c", ": >/tmp/end"))
+	follower.ends(0)
 	client.ends(0)
 }

@@ -234,4 +234,6 @@ func (l gatewayLink) Receive(ctx context.Context) (any, error) {
 
 func (gatewayLink) HasMore() bool { return false }
 
+func (gatewayLink) Arrivals() <-chan struct{} { return nil }
+
 func (gatewayLink) Close() error { return nil }

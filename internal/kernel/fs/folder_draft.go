@@ -2,8 +2,10 @@ package fs
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
@@ -12,18 +14,29 @@ import (
 // The host has nothing of a file that O_TMPFILE has made. Its first link makes it there as a draft beside the name, sends all of
 // it, and then renames the draft. So a lost server, or a loss of power, finds nothing but ordinary changes.
 //
-// Invariant: no job sees a draft's name, and once the host has made one, the journal gets the change that takes it away.
+// Where the host could not take a draft's name away, the file is made at its own.
+//
+// Invariant: once the host has made a draft, the journal gets the change that takes it away. Its name is hidden from jobs for as long
+// as that journal lasts. One that has outlasted it is an ordinary file.
 
 func init() { codec.Register((*firstLink)(nil), forgetDraft{}) }
 
 const draftPrefix = ".rookery-draft-"
 
-func isDraftName(name string) bool { return strings.HasPrefix(name, draftPrefix) }
+func draftStem(journal uint64) string { return fmt.Sprintf("%s%x-", draftPrefix, journal) }
+
+func (g *gateway) hidesDraft(name string) bool {
+	return strings.HasPrefix(name, draftPrefix) &&
+		slices.ContainsFunc(g.folders, func(f *folder) bool { return strings.HasPrefix(name, draftStem(f.journal.name)) })
+}
+
+// endsDraft reports whether it takes a draft's name away, and so cannot be given up.
+func (c *nameChange) endsDraft() bool { return c.ofDraft && c.op != foldermsg.Create }
 
 // A firstLink is the host's part in such a link.
 type firstLink struct {
-	create, rename, remove *nameChange
-	fill, forget           node.Ask
+	create, rename, remove, createInPlace *nameChange
+	fill, forget                          node.Ask
 }
 
 func newFirstLink(n *node.Node, at place, file Entry) *firstLink {
@@ -31,21 +44,25 @@ func newFirstLink(n *node.Node, at place, file Entry) *firstLink {
 	if f := gatewayPart.Of(n).folder(v.Number); f != nil {
 		journal = f.journal.name
 	}
-	draft := hostName{at.Dir.Inode, fmt.Sprintf("%s%x-%x", draftPrefix, journal, handleFor(file.Inode))}
+	draft := hostName{at.Dir.Inode, fmt.Sprintf("%s%x", draftStem(journal), handleFor(file.Inode))}
 	change := func(op foldermsg.Op, to hostName) *nameChange {
-		return &nameChange{op: op, volume: v, names: [...]hostName{draft, to}, entries: [2]Entry{file}, endsDraft: op != foldermsg.Create}
+		return &nameChange{op: op, volume: v, names: [...]hostName{draft, to}, entries: [2]Entry{file}, ofDraft: true}
 	}
 	l := &firstLink{create: change(foldermsg.Create, hostName{}), rename: change(foldermsg.Rename, at.hostName()), remove: change(foldermsg.Remove, hostName{})}
-	l.create.mode, l.create.mtime, l.rename.noReplace = 0o600, n.Date(), true
+	l.create.mode, l.create.modeFollows, l.create.mtime, l.rename.noReplace = 0o600, true, n.Date(), true
+	l.createInPlace = new(*l.create)
+	l.createInPlace.names[0], l.createInPlace.ofDraft = at.hostName(), false
 	return l
 }
 
 // step is as that of a nameChange. After a failure the file is as it was, and can still be given a name.
 func (l *firstLink) step(t *node.Task) error {
-	if err := l.create.step(t); err != nil {
+	file := Ref{l.create.volume, l.create.entries[0].Inode}
+	if err := l.create.step(t); err == abi.EPERM {
+		return l.stepInPlace(t, file)
+	} else if err != nil {
 		return err
 	}
-	file := Ref{l.create.volume, l.create.entries[0].Inode}
 	_, failure := edit[any](t, &l.fill, file, rewrite{})
 	if failure == nil {
 		failure = l.rename.step(t)
@@ -53,7 +70,7 @@ func (l *firstLink) step(t *node.Task) error {
 	if failure == nil || failure == node.ErrWait {
 		return failure
 	}
-	if l.remove.step(t) == node.ErrWait { // after any other error the host has taken the draft or its directory away
+	if l.remove.step(t) == node.ErrWait { // after any other error the draft has gone, or the server has named it
 		return node.ErrWait
 	}
 	if _, err := edit[any](t, &l.forget, file, forgetDraft{}); err == node.ErrWait {
@@ -65,6 +82,16 @@ func (l *firstLink) step(t *node.Task) error {
 		g.files.Delete(file.Inode)
 	}
 	return failure
+}
+
+func (l *firstLink) stepInPlace(t *node.Task, file Ref) error {
+	if err := l.createInPlace.step(t); err != nil {
+		return err
+	}
+	if _, err := edit[any](t, &l.fill, file, rewrite{}); err == node.ErrWait { // no other error can take the name back
+		return err
+	}
+	return nil
 }
 
 // forgetDraft is the Edit that undoes a first rewrite.

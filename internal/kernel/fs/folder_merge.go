@@ -196,7 +196,7 @@ func (m *listingMerge) differences(n *node.Node, g *gateway, f *folder) (list []
 	for i := range l.Entries {
 		e := &l.Entries[i]
 		named[e.Name] = true
-		if had := sh.entry(e.Name); isEntryName(e.Name) && !isDraftName(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat) || had.Traits != e.Stat.Traits) {
+		if had := sh.entry(e.Name); isEntryName(e.Name) && !g.hidesDraft(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat) || had.Traits != e.Stat.Traits) {
 			list = append(list, difference{e.Name, &e.Stat})
 		}
 	}

@@ -33,8 +33,8 @@ type nameChange struct {
 	// flags are those of the open that makes a file, or 0.
 	flags     uint32
 	noReplace bool
-	// endsDraft says that it takes a draft's name away, and so cannot be given up: see folder_draft.go.
-	endsDraft bool
+	// ofDraft says that names[0] is a draft, and modeFollows that a Create's mode is not the file's: see folder_draft.go.
+	ofDraft, modeFollows bool
 
 	flush         node.Ask
 	flushDoomed   node.Ask
@@ -130,11 +130,11 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		return abi.ENOENT
 	} else if g.isBeneath(c.names[1].Dir, moved.Inode) || g.isBeneath(c.names[0].Dir, c.entries[1].Inode) {
 		return abi.EINVAL // the host has moved a directory since the call looked
-	} else if !f.reachable() && !c.endsDraft {
+	} else if !f.reachable() && !c.endsDraft() {
 		return g.awaitServer(t, f, &c.volume)
 	}
 	entry := &change{
-		message: foldermsg.Change{Op: c.op, Mode: c.mode | moved.Type, Masked: c.masked, Mtime: c.mtime, LinkTarget: moved.Target},
+		message: foldermsg.Change{Op: c.op, Mode: c.mode | moved.Type, Masked: c.masked, Mtime: c.mtime, LinkTarget: moved.Target, OfDraft: c.ofDraft},
 		mount:   c.volume.Mount, files: [...]node.Name{moved.Inode, c.entries[1].Inode}, names: c.names,
 	}
 	for i, target := range entry.targets() {
@@ -266,7 +266,7 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 		g.link(moved.Inode, to)
 		c.tellLinks(t, g, moved.Inode)
 	case foldermsg.Remove:
-		if !c.endsDraft {
+		if !c.ofDraft {
 			c.unlink(t, g, moved.Inode, from)
 		}
 	case foldermsg.Rename:
@@ -283,6 +283,9 @@ func (c *nameChange) tellMade(t *node.Task, g *gateway, name node.Name) {
 	file := g.files.Get(name)
 	if c.made.Number == 0 || file.seen.ID == (foldermsg.FileID{}) { // no server has answered, or the host has taken it away at once
 		return
+	}
+	if c.modeFollows {
+		c.made.Mode = 0
 	}
 	if file.number, c.made.Volume = c.made.Number, c.volume; c.made.Mode != 0 {
 		file.mode = file.mode&^0o777 | c.made.Mode&0o777

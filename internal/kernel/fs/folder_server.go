@@ -58,7 +58,7 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 		}
 	}
 	switch m := m.(type) {
-	case foldermsg.Ping:
+	case foldermsg.Ping, foldermsg.Receiving:
 		return
 	case foldermsg.ChooseAccount:
 		if _, serves := folders[peer]; serves {

@@ -173,6 +173,9 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 		r.through = j.last
 	}
 	if r.Visiting && f.isDeserted() {
+		if j.synced >= max(r.through, f.resent) && f.resending == 0 {
+			return nil, nil
+		}
 		return deserted{}, nil
 	}
 	if !r.gathered {

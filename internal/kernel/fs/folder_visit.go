@@ -110,7 +110,8 @@ func awaitVisit(round *node.Round, volumes []Volume) (away []Volume, _ error) {
 	return away, nil
 }
 
-// SyncVisited is SyncFolders, to Visible, for a visitor. Changes to a deserted folder get as far as its journal.
+// SyncVisited is SyncFolders, to Visible, for a visitor. Changes to a deserted folder get as far as its journal, and shown
+// says that its host lacks none.
 func SyncVisited(t *node.Task, round *node.Round, volumes []Volume) (shown bool, _ error) {
 	TellOpenFiles(t.Node)
 	for _, v := range volumes[round.Len():] {

@@ -20,9 +20,10 @@ type follower struct {
 	until   [message.Streams]int64
 	credit  int
 
-	// shown is how much of each stream may be sent, since the host has the changes that came before it. gate does that for showing.
+	// shown is how much of each stream may be sent, since the host has the changes that came before it. gate does that for showing,
+	// and lateGate if a folder that lacks some is deserted.
 	shown, showing [message.Streams]int64
-	gate           node.Round
+	gate, lateGate node.Round
 	gatePatience   grace
 
 	gone, toldBlocked, toldOfServer bool
@@ -126,19 +127,23 @@ func (f *follower) sendShown(t *node.Task) bool {
 		if f.awaitFolders(t) != nil {
 			return false
 		}
-		f.shown, f.gate, f.gatePatience = f.showing, node.Round{}, grace{}
+		f.shown, f.gate, f.lateGate, f.gatePatience = f.showing, node.Round{}, node.Round{}, grace{}
 	}
 	return false
 }
 
-// awaitFolders waits as settle does. A reader who does not follow is told that the folders are out of reach, and gets the output all the same.
+// awaitFolders lets no output run ahead of the folders without a word. Once told that they are out of reach, a reader who does not
+// follow gets it all the same. So does one who does, if the job has ended and only a new client can bring them back.
 func (f *follower) awaitFolders(t *node.Task) error {
 	n, j := t.Node, f.job
 	if j.discarded || j.stage > draining && !j.unsettled {
 		return nil
-	} else if _, err := fs.SyncVisited(t, &f.gate, j.folders); err == nil {
+	}
+	shown, err := fs.SyncVisited(t, &f.gate, j.folders)
+	deserted := !shown && err == nil
+	if shown {
 		return nil
-	} else if f.gatePatience.begin(t); !fs.WatchAwaited(t, j.folders) && n.Now() < f.gatePatience.endsAt {
+	} else if f.gatePatience.begin(t); !deserted && !fs.WatchAwaited(t, j.folders) && n.Now() < f.gatePatience.endsAt {
 		return t.WakeAt(f.gatePatience.endsAt)
 	}
 	told := &f.toldOfServer
@@ -149,10 +154,12 @@ func (f *follower) awaitFolders(t *node.Task) error {
 		*told = true
 		n.TellClient(f.peer, message.LogBlocked{Folders: j.unsettled, Server: !j.unsettled})
 	}
-	if f.follows {
-		return node.ErrWait
+	if !f.follows || deserted && j.unsettled {
+		return nil
+	} else if deserted {
+		_, err = fs.SyncFolders(t, &f.lateGate, j.folders, fs.Visible)
 	}
-	return nil
+	return err
 }
 
 // send gives what has been shown and there is credit for, oldest first, and reports whether that was all.

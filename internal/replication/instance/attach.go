@@ -39,8 +39,9 @@ const maxUnacknowledged = 4 << 20
 // Attachment is a client's channel to one kernel. Messages cross it exactly once and in order,
 // through take-overs and restarts. Its methods may be called from any goroutine.
 type Attachment struct {
-	life   context.Context // ends with Close
-	cancel context.CancelFunc
+	life     context.Context // ends with Close
+	cancel   context.CancelFunc
+	arrivals chan struct{}
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -109,7 +110,7 @@ func newAttachment(chip hostnet.Chip, kernel, via int) *Attachment {
 	rand.Read(token[:])
 	a := &Attachment{chip: chip, lines: map[int]*line{}, connected: map[*line]int{}, heard: map[int]bool{}, refusals: map[int]error{}}
 	a.life, a.cancel = context.WithCancel(context.Background())
-	a.changed.L = &a.mu
+	a.changed.L, a.arrivals = &a.mu, make(chan struct{}, 1)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.client = replica.NewClient(chip.Layout(), kernel, via, binary.LittleEndian.Uint64(token[:])|1, a.queue)
@@ -166,6 +167,16 @@ func (a *Attachment) HasMore() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.client.HasMore()
+}
+
+// Arrivals is ready once more of a message has come since it was last read, be that only a part.
+func (a *Attachment) Arrivals() <-chan struct{} { return a.arrivals }
+
+func (a *Attachment) noteArrival() {
+	select {
+	case a.arrivals <- struct{}{}:
+	default:
+	}
 }
 
 // Close detaches, after all that was sent. It waits for at most a second for the kernel to commit
@@ -332,15 +343,35 @@ func (a *Attachment) noteDial(instance int, err error) {
 	}
 }
 
+// A lineReader notes an arrival for each further read that a frame takes. One that has no message is short, and seldom takes any.
+type lineReader struct {
+	attachment *Attachment
+	conn       io.Reader
+	inFrame    bool
+}
+
+func (r *lineReader) Read(b []byte) (int, error) {
+	size, err := r.conn.Read(b)
+	if r.inFrame {
+		r.attachment.noteArrival()
+	}
+	r.inFrame = true
+	return size, err
+}
+
 func (a *Attachment) listen(instance int, l *line, conn io.Reader) error {
-	for r := bufio.NewReaderSize(conn, 16<<10); ; {
+	reader := &lineReader{attachment: a, conn: conn}
+	for r := bufio.NewReaderSize(reader, 16<<10); ; reader.inFrame = r.Buffered() > 0 {
 		frame, err := hostnet.ReadFrame(r)
 		if err != nil {
 			return err
 		}
 		a.update(func() {
 			if a.heard[instance] = true; len(frame) > 0 {
-				a.client.Receive(now(), instance, frame)
+				got := a.client.Got
+				if a.client.Receive(now(), instance, frame); a.client.Got != got {
+					a.noteArrival()
+				}
 			} else if a.lines[instance] == l { // the instance knows the client by this line now
 				a.hangUpBefore(instance, l)
 			}

@@ -103,6 +103,8 @@ func (a *attempt) carryOut() error {
 			a.result.Note = fmt.Sprintf("the job may not change %s: it %s", a.hostPaths(), why)
 		} else if a.shut != nil && errors.Is(err, unix.EACCES) {
 			a.result.Note = fmt.Sprintf("the job cannot change %s: %v", a.hostPaths(), errBound)
+		} else if a.OfDraft && a.Op == foldermsg.Remove && err != unix.ESTALE {
+			a.result.Note = fmt.Sprintf("%s is left of a link that has failed, and cannot be removed: %v", a.hostPaths(), cause(err))
 		}
 	case err != nil:
 		if lost := a.rescue(err); lost != nil {

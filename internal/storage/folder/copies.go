@@ -251,9 +251,10 @@ func (s *server) rereadAfterEvent(d *directory, name string) int64 {
 	return rereadMaxSize
 }
 
-// putOffIfLarge follows an event that may be of a write which has left the times alone.
-func (s *server) putOffIfLarge(d *directory, name string) {
-	if c := s.copies[d.told[name].id]; c.doubtful && isCoarse(c.version) && c.version.Size > s.rereadAfterEvent(d, name) {
+// putOffIfLarge follows an event that may be of a write which has left the times alone, if the look at that reads only up to some size.
+// It also follows a file to each new name, since what was put off under the old one no longer finds it.
+func (s *server) putOffIfLarge(d *directory, name string, readUpTo int64) {
+	if c := s.copies[d.told[name].id]; c.doubtful && isCoarse(c.version) && c.version.Size > readUpTo {
 		if d.putOff == nil {
 			d.putOff = map[string]bool{}
 		}

@@ -22,7 +22,7 @@ type status struct {
 	mode, links, uid, gid uint32
 	atime, blocks         int64
 	far                   abi.FarTimes
-	immutable             bool
+	immutable, appendOnly bool
 	mount                 uint64 // through which it was reached
 	device                uint64 // as Linux numbers it now. The one in id may be from before a reboot
 	rdev                  uint64
@@ -55,7 +55,8 @@ func statx(dir int, name string) (status, error) {
 		version: foldermsg.Version{Size: int64(x.Size), Mtime: nanoseconds(x.Mtime), Ctime: nanoseconds(x.Ctime)},
 		mode:    uint32(x.Mode), links: x.Nlink, uid: x.Uid, gid: x.Gid,
 		atime: nanoseconds(x.Atime), blocks: int64(x.Blocks),
-		immutable: x.Attributes&unix.STATX_ATTR_IMMUTABLE != 0, mount: x.Mnt_id, rdev: unix.Mkdev(x.Rdev_major, x.Rdev_minor),
+		immutable: x.Attributes&unix.STATX_ATTR_IMMUTABLE != 0, appendOnly: x.Attributes&unix.STATX_ATTR_APPEND != 0,
+		mount: x.Mnt_id, rdev: unix.Mkdev(x.Rdev_major, x.Rdev_minor),
 	}
 	st.device = st.id.Device
 	_, st.far.Atime = abi.SplitTime(abi.Timespec{Sec: x.Atime.Sec})

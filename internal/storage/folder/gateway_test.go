@@ -38,6 +38,8 @@ func (p pipe) Send(_ context.Context, messages ...any) error {
 
 func (p pipe) HasMore() bool { return len(p.toServer) > 0 }
 
+func (p pipe) Arrivals() <-chan struct{} { return nil }
+
 func (p pipe) Close() error { return nil }
 
 type skewedPipe struct {
@@ -97,6 +99,7 @@ type gateway struct {
 	skew, ownSkew time.Duration
 	dateDelay     time.Duration                 // for which a reading of the chip's clock is on its way
 	wrap          func(Contents) Contents       // or nil
+	wrapLink      func(Link) Link               // or nil
 	startKeeper   func(Keeping, *os.File) error // or nil
 
 	pipe
@@ -126,7 +129,11 @@ func (g *gateway) serve() *gateway {
 	g.pipe, g.reports = pipe{make(chan any, 1024), make(chan any, 1<<16)}, NewReports()
 	g.toServer <- foldermsg.Serving{Journal: 7, Term: g.term, SameLedgers: g.sameLedgers, Sent: g.number}
 	links := make(chan Link, 1)
-	links <- skewedPipe{g.pipe, g.skew, g.dateDelay}
+	var link Link = skewedPipe{g.pipe, g.skew, g.dateDelay}
+	if g.wrapLink != nil {
+		link = g.wrapLink(link)
+	}
+	links <- link
 	var contents Contents = testContents{store.ForFolders{Store: g.store, Unsynced: true}}
 	if g.wrap != nil {
 		contents = g.wrap(contents)

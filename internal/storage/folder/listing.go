@@ -95,6 +95,9 @@ func (s *server) remember(d *directory, name string, told summary) {
 	if d.told[name] = told; told.isSingle() && !watched {
 		d.unwatched[name] = true
 	}
+	if was.id != told.id {
+		s.putOffIfLarge(d, name, rereadMaxSize)
+	}
 	if told.mode&unix.S_IFMT == unix.S_IFDIR {
 		d.subdirs[name] = true
 	}

@@ -177,6 +177,8 @@ func (a *attempt) destroyed(st status) {
 func (a *attempt) create(p place) error {
 	if err := a.guard.checkNew(p.dir, p.name); err != nil {
 		return err
+	} else if a.OfDraft && a.Awaited && p.dir.appendOnly {
+		return unix.EPERM
 	}
 	kind := a.Mode & unix.S_IFMT
 	if kind == unix.S_IFLNK && a.guard.own.IsTrustedName(p.name) {

@@ -250,7 +250,7 @@ func (s *server) eventLooks() []look {
 			s.doubt(d, e.name)
 		}
 		if d != nil {
-			s.putOffIfLarge(d, e.name)
+			s.putOffIfLarge(d, e.name, s.rereadAfterEvent(d, e.name))
 		}
 		switch {
 		case d == nil:

@@ -18,6 +18,7 @@ import (
 
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/image"
+	"rookery/internal/wait"
 )
 
 // A Link is an attachment to a folder's gateway.
@@ -27,6 +28,8 @@ type Link interface {
 	Receive(ctx context.Context) (any, error)
 	// HasMore reports whether another message has begun to arrive.
 	HasMore() bool
+	// Arrivals is ready once more of a message has come, be that only a part. It is nil if messages take no time.
+	Arrivals() <-chan struct{}
 	// Close fails unless the chip has had all that was sent.
 	Close() error
 }
@@ -39,6 +42,8 @@ const (
 	eventDelay = 10 * time.Millisecond
 	// What no watch covers is looked at every leastPoll, or so seldom that it takes one part in pollShare of the time.
 	leastPoll, pollShare = 40 * time.Millisecond, 50
+	// receivingPeriod is well within the gateway's least patience.
+	receivingPeriod = 500 * time.Millisecond
 	// syncDelay is how long a change may stay unsynced if nobody asks.
 	syncDelay = time.Second
 	// dateLife is how long one comparison of the clocks serves for the many jobs of a sparse folder.
@@ -244,6 +249,20 @@ func listen(ctx context.Context, link Link) <-chan arrival {
 	return arrivals
 }
 
+// showLife keeps a server from being dismissed while a slow link holds the Pings back behind other messages.
+func showLife(ctx context.Context, link Link) {
+	for {
+		select {
+		case <-link.Arrivals():
+		case <-ctx.Done():
+			return
+		}
+		if !wait.Sleep(ctx, receivingPeriod) || link.Send(ctx, foldermsg.Receiving{}) != nil { // Receive fails too
+			return
+		}
+	}
+}
+
 // receiveBatch returns messages that have come together, but for Pings, which it answers. An error is the last.
 func receiveBatch(ctx context.Context, link Link) (batch []arrival) {
 	const most = 64
@@ -278,6 +297,7 @@ func (s *server) converse(ctx context.Context) error {
 		err = s.sendKept(ctx)
 	}
 	if err == nil {
+		go showLife(ctx, s.link)
 		err = s.takeShares(ctx)
 	}
 	// Each of these is nil while it is not running.

@@ -76,3 +76,27 @@ func TestAnEditInTheSecondOfAJobsChangeIsSeen(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEditOfALargeFileIsSeenUnderItsNewName(t *testing.T) {
+	const edit = "printf h | dd conv=notrunc status=none of="
+	for name, script := range map[string]string{"edited first": edit + "a; mv a b", "renamed first": "mv a b; " + edit + "b"} {
+		t.Run(name, func(t *testing.T) {
+			g := newGateway(t, ":")
+			g.dir = disktest.Coarse(t)
+			g.serve().list(".")
+			for { // until all has happened within one second
+				create := g.creating("a", unix.S_IFREG|0o644)
+				g.succeed(create)
+				left := g.after(writing(foldermsg.Write, following(create), 0, strings.Repeat("j", rereadMaxSize+1))).Seen.Version
+				g.host(script + "; touch -m -d @" + strconv.FormatInt(left.Mtime/1e9, 10) + " b")
+				g.news()
+				if g.target("b").Seen.Version == left {
+					expect(t, "the version is the same", g.told("b") == left, false)
+					return
+				}
+				g.host("rm b")
+				g.news()
+			}
+		})
+	}
+}

@@ -143,6 +143,8 @@ type Change struct {
 	Afresh bool
 	// Dispensable says that a guest had removed File. If the server has no descriptor of it, the Result names no file.
 	Dispensable bool
+	// OfDraft says that File is a name which is to be taken away again. Where it could not be, an awaited Create fails with EPERM.
+	OfDraft bool
 	// SentAt is the date at which the gateway sent it, or 0.
 	SentAt int64
 	// MadeAt, in a change that is sent again, is when an earlier server said that it had met nothing of the host's. Otherwise it is 0.

@@ -121,7 +121,7 @@
 //
 // # Absence
 //
-// A server that leaves Pings unanswered is Dismissed: after 15 seconds, or 3 if another is standing by.
+// A server that leaves Pings unanswered, and is not Receiving, is Dismissed: after 15 seconds, or 3 if another is standing by.
 // When a server detaches or is dismissed, its locks count as lost, unless the next says that it has Kept them,
 // or it had been asked to give them up and the Results show that it made all the changes before that.
 // Jobs wait, and their changes are kept.

@@ -7,7 +7,7 @@ import (
 )
 
 func init() {
-	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Shifted{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
+	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Shifted{}, Ping{}, Receiving{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
 		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{},
 		AskIfWanted{}, Wanted{}, AskIfKept{}, StillKept{})
 }
@@ -185,6 +185,9 @@ type Wanted struct{}
 
 // Ping is sent back at once, whatever the server is busy with.
 type Ping struct{}
+
+// Receiving says that bytes of the gateway's messages have just come. It shows life while Pings are queued behind those.
+type Receiving struct{}
 
 // Dismissed says that the server has been silent for seconds, and counts as detached. It may serve again on a new attachment.
 type Dismissed struct{}
