@@ -107,7 +107,9 @@ func TestLogsDoNotRunAheadOfAKilledBackgroundServer(t *testing.T) {
 		return rookery(t).With("ROOKERY_HOME", home).Command(within(t, 1), append([]string{verb, "--connect", addresses[0], "--key", key}, args...)...)
 	}
 	run(t, far("exec", "--detach", "--name", "j", "--dir", dir, compile(t, crossCompiler, "testdata/late_store.c"), "stored"))
-	waitUntil(t, "the job has begun", func() bool { return strings.Contains(run(t, on(t, hosts[0], "exec", "ls", "/tmp")), "made-") })
+	waitUntil(t, "the job has begun", func() bool {
+		return strings.Contains(run(t, on(t, hosts[0], "exec", "sh", "-c", "echo /tmp/*")), "made-")
+	})
 	killBackgroundServers(t, home)
 	follower := begin(t, far("logs", "-f", "j"))
 	run(t, on(t, hosts[0], "exec", "sh", "-c", ": >/tmp/go"))
