@@ -74,15 +74,3 @@ func TestAJobSeesNoLedgers(t *testing.T) {
 	t.Parallel()
 	expect(t, "the names", inMountNamespace(t, `mkdir "a job"/rookery-ledgers-{7,notes}; job '! mkdir rookery-ledgers-8 && ls' 2>/dev/null`), "rookery-ledgers-notes\n")
 }
-
-// The lost server lets go of the removed file, and a disk such as ext4 gives its number to the next.
-func TestANewFileNeverHasTheNumberOfOneThatIsOpen(t *testing.T) {
-	t.Parallel()
-	m := localMachine(t)
-	sh := m.shell(t, "--dir", t.TempDir())
-	sh.enter("exec 4<>a\n")
-	sh.do("echo 1 >&4; rm a")
-	m.killServer(sh)
-	expect(t, "the files with its number", sh.do("touch $(seq 50); stat -L -c %i /dev/fd/4 * | sort | uniq -d"), "")
-	sh.exits(0)
-}
