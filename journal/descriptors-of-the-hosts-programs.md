@@ -10,7 +10,7 @@ Five bugs came of that: va1, va2, va7, pa2 and ya15. The missing rule: **the pro
 | Relay by position | No seek and no lock. It is kept for files that the host lacks |
 | **Open it on the host, and make the guest's description that one** | Chosen (`job/hostdescriptors.go`). It is then what an inherited file already was |
 
-The description is not given back when the program ends. Nothing tells whether a child of the program still has it, or has left a lock on it.
+The description is not given back when the program ends, since a child may still have it. One that is much used comes back after a look at the host's processes (oc5).
 
 ## Pipes
 | option | verdict |

@@ -76,13 +76,26 @@ func TestAHostsProgramSharesItsDescriptorsAsUnderQemu(t *testing.T) {
 		"a program that it has written": `sh '$H cat $H >copy; chmod +x copy; ./copy print 1 ran'`,
 		"a limit on files":              `sh 'ulimit -f 1; $H cat $H >f; wc -c <f' 2>/dev/null`,
 		"a signal to its group":         `sh 'setsid $H system "echo >up; sleep 600; :" 3>&1 >/dev/null & until [ -e up ]; do sleep 0.01; done; kill -TERM -$!' | cat`,
-		"a umask in a container":        `$H contain exec $Q $P/static system 'umask 077; $H write f x mode f'`,
+		"a signal after its end":        `mkfifo held; cat held & sh 'setsid -w sh -c "$H system \"sleep 600 >/dev/null &\" 3>held; kill -TERM 0" 2>/dev/null; echo sent'; wait`,
+		"timeout":                       `mkfifo held; cat held & sh 'timeout 600 $H system "exec >held; : >up; sleep 600; :" & until [ -e up ]; do sleep 0.01; done; kill -ALRM $!; wait $!; echo $?'; wait`,
+		"a file that goes to and fro":   `seq 3000 >f; sh '{ $H byte 0; while read a && [ $a != 2900 ]; do echo $a; done; $H byte 0; cat; $H print 1 end; } <f >g'; cksum g`,
+		"a file that a child keeps": `export late='(until [ -e written ]; do sleep 0.01; done; echo child; : >ended) &'
+			sh '{ setsid $H system "$late"; for i in $(seq 300); do echo $i; done; : >written; until [ -e ended ]; do sleep 0.01; done; echo end; } >f'; cksum f`,
+		"a umask in a container": `$H contain exec $Q $P/static system 'umask 077; $H write f x mode f'`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			asUnderQemu(t, chip, `export H=`+host+`; mkfifo go; sh() { $Q $P/static system '`+steps+`;'"$1"; }; `+script)
 		})
 	}
+}
+
+func TestAFileComesBackFromAHostsProgram(t *testing.T) {
+	t.Parallel()
+	const script = `seq 3000 >f; mkfifo go; pause=': >up; until [ -e on ]; do sleep 0.01; done'
+		$Q $P/static system "{ $H exit 0; $pause; while read a; do :; done; : >read; cat go; } <f" & has() { ls -l /proc/$!/fd | grep -c "$PWD/f$"; }
+		until [ -e up ]; do sleep 0.01; done; has; : >on; until [ -e read ]; do sleep 0.01; done; has; : >go; wait`
+	expect(t, "the command's descriptors for it", emulate(t, up(t, 3), "rookery-riscv64", "H="+native(t)+"; "+script), "1\n0\n0\n")
 }
 
 func TestAHostsProgramCannotBeStoppedByTheTerminal(t *testing.T) {

@@ -57,8 +57,13 @@ func (s *session) callDescriptor(ctx context.Context, m message.DescriptorCall) 
 	go func() {
 		defer done()
 		result := message.DescriptorResult{Serial: m.Serial, Errno: abi.EBADF}
-		if m.Program != 0 {
+		if m.Kind == message.OrphansCall {
+			result.Errno = errnoOf(programs.signalOrphans(m.ProcessGroup, syscall.Signal(m.Size)))
+		} else if m.Program != 0 {
 			result.Errno = errnoOf(programs.call(wait, m, &result))
+			if m.Start != nil {
+				s.input.solitude.noteStart(m.Start)
+			}
 		} else if m.Kind == message.OpenCall {
 			result.Errno = errnoOf(programs.open(wait, m, &result))
 			d = programs.findOpened(m.Descriptor)
@@ -140,6 +145,11 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 		result.Offset, err = unix.Seek(fd, m.Size, m.Whence)
 	case message.TruncateCall:
 		err = unix.Ftruncate(fd, m.Size)
+	case message.AloneCall:
+		if !hasAlone(fd) {
+			return unix.EBUSY
+		}
+		d.seen = unix.Stat_t{} // so that the folder is checked
 	case message.SyncCall:
 		err = unix.Fsync(fd)
 	case message.LockCall:

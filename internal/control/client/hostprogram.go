@@ -21,6 +21,8 @@ import (
 type hostPrograms struct {
 	mu       sync.Mutex
 	bySerial map[uint64]*hostProgram // nil once the job is over
+	// left has the process groups of those that are forgotten, and still had members then.
+	left []leftGroup
 	// opened has the *descriptor of each OpenCall by its number, and waits the context.CancelFunc of each call that is being made, by its serial.
 	opened, waits sync.Map
 }
@@ -28,6 +30,7 @@ type hostPrograms struct {
 type hostProgram struct {
 	// pid is that of its process group too. It is reaped only when it is forgotten, so that no other can have that number.
 	pid    int
+	group  int32 // in the job
 	ended  chan struct{}
 	status abi.WaitStatus
 	pipes  map[int]*programPipe // by the program's descriptor
@@ -50,7 +53,10 @@ func (all *hostPrograms) close() {
 		_, _ = unix.Kill(p.pid, unix.SIGKILL), unix.Kill(-p.pid, unix.SIGKILL) // it may have left its group, or become another user's
 		p.closePipes()
 	}
-	all.bySerial = nil
+	for _, g := range all.left {
+		g.forget()
+	}
+	all.bySerial, all.left = nil, nil
 }
 
 func (p *hostProgram) closePipes() {
@@ -84,6 +90,11 @@ func (all *hostPrograms) call(wait context.Context, m message.DescriptorCall, re
 		return unix.EPERM
 	} else if m.Kind == message.StartCall && m.Start != nil {
 		return all.start(m.Program, m.Start)
+	} else if m.Kind == message.SignalCall {
+		if err = all.signal(m.Program, syscall.Signal(m.Size), m.Group); err == unix.ESRCH && m.Group {
+			err = all.signalOrphans(m.ProcessGroup, syscall.Signal(m.Size))
+		}
+		return err
 	}
 	all.mu.Lock()
 	p := all.bySerial[m.Program]
@@ -92,8 +103,6 @@ func (all *hostPrograms) call(wait context.Context, m message.DescriptorCall, re
 		return unix.ESRCH
 	}
 	switch pipe := p.pipes[m.Descriptor]; {
-	case m.Kind == message.SignalCall:
-		err = all.signal(m.Program, syscall.Signal(m.Size), m.Group)
 	case m.Kind == message.WaitCall:
 		<-p.ended
 		result.Count, result.Written, result.Changed = int(p.status), p.written(), true
@@ -144,11 +153,12 @@ func (all *hostPrograms) release(serial uint64, p *hostProgram) {
 		p.closePipes()
 		delete(all.bySerial, serial)
 		_, _ = unix.Wait4(p.pid, nil, unix.WNOHANG, nil) // its status is known
+		all.keepGroup(p)
 	}
 }
 
 func (all *hostPrograms) start(serial uint64, program *message.HostProgram) error {
-	p := &hostProgram{ended: make(chan struct{}), pipes: map[int]*programPipe{}}
+	p := &hostProgram{group: program.ProcessGroup, ended: make(chan struct{}), pipes: map[int]*programPipe{}}
 	files, lent, err := p.makeDescriptors(program.Descriptors)
 	defer func() {
 		for _, file := range lent {

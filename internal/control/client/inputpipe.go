@@ -190,7 +190,8 @@ func (p *inputPipe) answerClaim(ctx context.Context) {
 	} else if p.position == position {
 		p.confirmed = position
 	}
-	p.in.tell(ctx, message.Claimed{Position: position, Granted: p.position >= position, Alone: p.in.solitude.afterCall()})
+	alone := p.in.solitude.afterCall()
+	p.in.tell(ctx, message.Claimed{Position: position, Granted: p.position >= position, Alone: alone, Rivals: p.in.solitude.counted})
 }
 
 func (p *inputPipe) recall(ctx context.Context) {

@@ -21,25 +21,57 @@ import (
 // A solitude finds out whether any other program can read the job's stdin. Only if none can may the job's reads go ahead of the host.
 // See journal/another-reader-of-stdin.md.
 type solitude struct {
-	fd             int
-	calls          int
-	looking, alone atomic.Bool
+	fd      int
+	calls   int
+	looking atomic.Bool
+	// rivals is as in message.Claimed, and counted is what it was when calls was 0.
+	rivals  atomic.Uint64
+	counted uint64
+	// aloneAfter is nil unless the last look has found nobody. It then has what rivals was before that.
+	aloneAfter     atomic.Pointer[uint64]
 	lookedForHeirs sync.Once
 }
 
-// firstLook is the number of calls that are about as dear as a look at every process of a busy host.
-const firstLook = 128
-
 // afterCall counts one of the job's calls, and reports what is known. It looks again, in the background, each time that their number has doubled.
 func (s *solitude) afterCall() (alone bool) {
-	if s.calls++; s.calls >= firstLook && s.calls&(s.calls-1) == 0 && s.looking.CompareAndSwap(false, true) {
+	rivals := s.rivals.Load()
+	if rivals != s.counted {
+		s.calls, s.counted = 0, rivals
+	}
+	if s.calls++; s.calls >= message.CallsPerLook && s.calls&(s.calls-1) == 0 && s.looking.CompareAndSwap(false, true) {
 		go func() {
 			defer s.looking.Store(false)
-			s.alone.Store(readsAlone(s.fd, (*hostProcess).onlyWaits))
+			found := &rivals
+			if !readsAlone(s.fd, (*hostProcess).onlyWaits) {
+				found = nil
+			}
+			s.aloneAfter.Store(found)
 		}()
 	}
-	return s.alone.Load()
+	after := s.aloneAfter.Load()
+	return after != nil && *after == rivals
 }
+
+// noteStart follows the start of a program of the host's, even one that has failed.
+func (s *solitude) noteStart(program *message.HostProgram) {
+	for _, d := range program.Descriptors {
+		if d.Kind == message.CopyOfClients && d.Of == 0 {
+			s.rivals.Add(1)
+		}
+	}
+}
+
+// hasAlone reports whether no other process has a regular file's description, and that owns no lock. In doubt it says no.
+func hasAlone(fd int) bool {
+	link := fmt.Sprint("/proc/self/fd/", fd)
+	before, _ := os.Readlink(link)
+	alone := readsAlone(fd, hasNoExcuse)
+	after, _ := os.Readlink(link) // others are searched for by that name
+	info, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd))
+	return alone && before == after && err == nil && !bytes.Contains(info, []byte("\nlock:"))
+}
+
+func hasNoExcuse(*hostProcess, int) bool { return false }
 
 // lookForHeirs tells the kernel if nobody could read the input even after this process has ended, as the shell that waits for it can.
 // A job that is over soon is spared that look.
@@ -47,7 +79,7 @@ func (in *input) lookForHeirs(ctx context.Context) {
 	const soon = 250 * time.Millisecond
 	in.solitude.lookedForHeirs.Do(func() {
 		go func() {
-			if wait.Sleep(ctx, soon) && readsAlone(in.solitude.fd, func(*hostProcess, int) bool { return false }) {
+			if wait.Sleep(ctx, soon) && readsAlone(in.solitude.fd, hasNoExcuse) {
 				in.tell(ctx, message.SoleReader{})
 			}
 		}()

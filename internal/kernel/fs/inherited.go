@@ -32,6 +32,7 @@ type inherited struct {
 	keeps caps.Ticket // that open, and on this kernel. It is zero if the job has opened it, and this has taken its place
 	host  HostDescription
 	locks StreamLocks // of the description
+	syncs int         // that are in progress
 }
 
 // Inherit returns a capability with these flags and this offset, for a host's description of a file that this kernel has just opened. It uses the
@@ -55,6 +56,17 @@ func Inherit(n *node.Node, file caps.Ticket, flags uint32, offset int64, host Ho
 func ShareWithHost(d *caps.Description, host HostDescription) {
 	open := d.File().(*regular)
 	d.Wrap(&inherited{handle: handle{opened: open.opened}, file: open, host: host})
+}
+
+// StopSharing undoes ShareWithHost, unless the host's description has been asked for a lock, or is being synced. The caller has the offset.
+func StopSharing(d *caps.Description, offset int64) bool {
+	f := d.File().(*inherited)
+	if f.locks.Used() || f.syncs > 0 {
+		return false
+	}
+	d.Wrap(f.file)
+	d.Offset = offset
+	return true
 }
 
 // HostDescriptionOf returns nil unless a description is a folder's file, and the host's own.
@@ -145,11 +157,18 @@ func (f *inherited) Map(t *node.Task, c *caps.Call) (vm.Source, error) { return 
 
 // Sync implements Syncer.
 func (f *inherited) Sync(t *node.Task, c *caps.Call) error {
-	call := inheritedCallOf(c)
-	if err := f.file.Sync(t, &call.file); err != nil {
-		return err
+	if _, begun := c.State.(*inheritedCall); !begun {
+		f.syncs++
 	}
-	return f.host.Sync(t, &call.host)
+	call := inheritedCallOf(c)
+	err := f.file.Sync(t, &call.file)
+	if err == nil {
+		err = f.host.Sync(t, &call.host)
+	}
+	if err != node.ErrWait {
+		f.syncs--
+	}
+	return err
 }
 
 // LockOutside implements LockedOutside.

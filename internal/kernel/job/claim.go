@@ -65,7 +65,7 @@ func (in *input) claimed(n *node.Node, m message.Claimed) {
 		return
 	}
 	l.claim = nil
-	in.pace.answered(n, m.Alone)
+	in.pace.answered(n, m.Alone && m.Rivals == in.pace.rivals)
 	if m.Granted {
 		in.consumed(n, m.Position)
 	} else if len(l.marks) > 1 && l.reported() == m.Position {

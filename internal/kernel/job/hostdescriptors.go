@@ -13,7 +13,7 @@ import (
 
 // What a program of the host's gets for each descriptor of its process.
 //
-// Invariant: it gets the host's own description wherever the host has the file, and the job uses that same one from then on.
+// Invariant: it gets the host's own description wherever the host has the file, and the job uses that same one while any process there has it.
 // Only what exists on the chip alone is relayed. So is a description that owns a lock in its folder, which no other could take over.
 
 func init() { codec.Register((*examining)(nil), (*examine)(nil), finding{}) }
@@ -103,6 +103,7 @@ func (e *examine) share(t *node.Task, d *caps.Description) (finding, error) {
 		if host.far != e.Job && (host.job == nil || host.job.root.Job != e.Job) {
 			return finding{}, nil
 		}
+		host.calls = 0
 		return clients(host.descriptor), nil
 	}
 	if err := e.name.Step(t, d, &e.View); err != nil || e.name.Path == "" || !e.open.Begun() && fs.OwnsLocks(d) {
@@ -124,7 +125,7 @@ func (e *examine) share(t *node.Task, d *caps.Description) (finding, error) {
 	} else if err != nil { // as if its mode no longer allows that, or another has taken its name
 		return finding{}, nil
 	}
-	host := newFarDescription(e.Job, number)
+	host := newFarDescription(e.Job, number, d.Cap)
 	if e.closing.Ask.Begun() || fs.OwnsLocks(d) { // one has been asked for meanwhile
 		return finding{}, host.Close(t, &e.closing)
 	}
@@ -133,14 +134,18 @@ func (e *examine) share(t *node.Task, d *caps.Description) (finding, error) {
 }
 
 // admitRival reports whether a program of the host's can read the client's own stdin, which it can unless the chip has bytes that
-// are no longer there. The client then hears how far the job has read, and each later read takes effect there first.
+// are no longer there. The client then hears how far the job has read, and later reads take effect there first, until it says that the job is alone again.
 func (in *input) admitRival(n *node.Node) bool {
-	if !in.looksAhead() {
-		return in.data.Len() == 0
+	admits := in.data.Len() == 0
+	if in.looksAhead() {
+		in.pace.alone = false
+		in.report(n, len(in.ahead.marks))
+		admits = in.ahead.claim != nil || in.ahead.reported() <= in.taken
 	}
-	in.pace.contended = true
-	in.report(n, len(in.ahead.marks))
-	return in.ahead.claim != nil || in.ahead.reported() <= in.taken
+	if admits {
+		in.pace.rivals++
+	}
+	return admits
 }
 
 // describe reports false for a descriptor that the program is not to have.

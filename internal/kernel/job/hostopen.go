@@ -69,8 +69,8 @@ func (o *openingFIFO) Serve(t *node.Task) (any, error) {
 	return o.pipe.open(t.Node, o.File.Flags, o.File.Path), nil
 }
 
-func newFarDescription(job node.Name, number int) *hostDescription {
-	return &hostDescription{hostFlags: hostFlags{descriptor: number}, far: job}
+func newFarDescription(job node.Name, number int, shared caps.Cap) *hostDescription {
+	return &hostDescription{hostFlags: hostFlags{descriptor: number}, far: job, shared: shared}
 }
 
 func (d *hostDescription) callFromAfar(t *node.Task, c *caps.Call, request message.DescriptorCall) (*message.DescriptorResult, error) {
@@ -101,6 +101,9 @@ func (f *farCall) Serve(t *node.Task) (any, error) {
 		j := part.Of(t.Node).named[f.Job]
 		if j == nil {
 			return nil, abi.EIO
+		}
+		if f.Request.Kind == message.AloneCall && j.inherited.isStarting() {
+			return nil, abi.EBUSY
 		}
 		f.near = new(newHostDescription(j, f.Request.Descriptor))
 	}

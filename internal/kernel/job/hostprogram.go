@@ -18,7 +18,9 @@ import (
 // Invariant: each step is a hostCall. So it is sent at most once, and only to the client that has started the job, whose user has given the job
 // all its files. The host has the job's changes before the program starts or reads, and the job has the program's before it hears from it.
 
-func init() { codec.Register((*RunOnHost)(nil), SignalOnHost{}, (*relay)(nil), abi.WaitStatus(0)) }
+func init() {
+	codec.Register((*RunOnHost)(nil), SignalOnHost{}, SignalOrphans{}, (*relay)(nil), abi.WaitStatus(0))
+}
 
 // A SharedDescriptor is one of such a process's.
 type SharedDescriptor struct {
@@ -50,8 +52,8 @@ type SignalOnHost struct {
 	Job    node.Name
 	PID    proc.PID
 	Signal abi.Signal
-	// Group says that it was sent to the process's whole group, which the program's children are of too.
-	Group bool
+	// Group, unless it is 0, says that it was sent to the process's whole group, which the program's children are of too.
+	Group proc.PID
 }
 
 // Deliver implements node.Notice.
@@ -60,11 +62,33 @@ func (s SignalOnHost) Deliver(n *node.Node, _ node.ID) {
 	if j == nil {
 		return
 	}
-	for _, r := range j.inherited.programs {
-		if r.PID == s.PID && !slices.Contains(r.signals, s) {
-			r.signals, r.killed = append(r.signals, s), r.killed || s.Signal == abi.SIGKILL
-			r.changed.WakeAll()
-		}
+	i := slices.IndexFunc(j.inherited.programs, func(r *RunOnHost) bool { return r.PID == s.PID })
+	if i < 0 {
+		s.deliverLate(n)
+	} else if r := j.inherited.programs[i]; !slices.Contains(r.signals, s) {
+		r.signals, r.killed = append(r.signals, s), r.killed || s.Signal == abi.SIGKILL
+		r.changed.WakeAll()
+	}
+}
+
+// deliverLate is for a program that has ended meanwhile.
+func (s SignalOnHost) deliverLate(n *node.Node) {
+	if s.Group != 0 {
+		SignalOrphans{Job: s.Job, Group: s.Group, Signal: s.Signal}.Deliver(n, n.ID)
+	}
+}
+
+// SignalOrphans passes a signal for a process group on to the children that the group's programs have left on the host.
+type SignalOrphans struct {
+	Job    node.Name
+	Group  proc.PID
+	Signal abi.Signal
+}
+
+// Deliver implements node.Notice.
+func (s SignalOrphans) Deliver(n *node.Node, _ node.ID) {
+	if j := part.Of(n).named[s.Job]; j != nil && j.inherited.programsRun > 0 {
+		j.callHost(n, message.DescriptorCall{Kind: message.OrphansCall, ProcessGroup: int32(s.Group), Size: int64(s.Signal)})
 	}
 }
 
@@ -84,6 +108,9 @@ func (r *RunOnHost) Serve(t *node.Task) (any, error) {
 		return nil, r.changed.Wait(t)
 	}
 	r.dropDescriptors(n)
+	for _, s := range r.signals {
+		s.deliverLate(n)
+	}
 	r.job.inherited.programs = slices.DeleteFunc(r.job.inherited.programs, func(other *RunOnHost) bool { return other == r })
 	return status, err
 }
@@ -142,7 +169,7 @@ func (r *RunOnHost) step(t *node.Task) (abi.WaitStatus, error) {
 		if r.signal = nil; len(r.signals) == 0 {
 			break
 		}
-		r.signal, r.signals = r.call(n, message.DescriptorCall{Kind: message.SignalCall, Size: int64(r.signals[0].Signal), Group: r.signals[0].Group}), r.signals[1:]
+		r.signal, r.signals = r.call(n, message.DescriptorCall{Kind: message.SignalCall, Size: int64(r.signals[0].Signal), Group: r.signals[0].Group != 0, ProcessGroup: int32(r.signals[0].Group)}), r.signals[1:]
 	}
 	err := r.end.await(t)
 	if err == node.ErrWait {

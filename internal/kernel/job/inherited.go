@@ -211,6 +211,9 @@ type hostDescription struct {
 	locked bool // by the job, at some time
 	// far names the job in the place of that pointer, for a file that may be kept on another kernel than the anchor: see hostopen.go.
 	far node.Name
+	// shared is that file, and calls counts those on it: see hostreturn.go.
+	shared caps.Cap
+	calls  int
 }
 
 func newHostDescription(j *job, number int) hostDescription {
@@ -249,6 +252,7 @@ func (d *hostDescription) readAt(t *node.Task, c *caps.Call, size int, at *int64
 	if err != nil {
 		return nil, err
 	}
+	d.countCall(t.Node)
 	data := r.Bytes[:min(size, len(r.Bytes))]
 	c.Offset = max(0, r.Offset-int64(len(data)))
 	return data, nil
@@ -265,6 +269,7 @@ func (d *hostDescription) writeAt(t *node.Task, c *caps.Call, data []byte, at *i
 	} else if r.Count <= 0 {
 		return 0, caps.ErrOverLimit
 	}
+	d.countCall(t.Node)
 	count := min(r.Count, len(data))
 	c.Offset = max(0, r.Offset-int64(count))
 	return count, nil
@@ -275,6 +280,7 @@ func (d *hostDescription) SeekOnHost(t *node.Task, c *caps.Call, offset int64, w
 	if err != nil {
 		return 0, err
 	}
+	d.countCall(t.Node)
 	return r.Offset, nil
 }
 

@@ -12,6 +12,7 @@ const flatOut = 10 * node.Millisecond
 type pace struct {
 	// alone is as in message.Claimed. contended says that another reader has been noticed all the same.
 	alone, contended bool
+	rivals           uint64 // as in message.Claimed, with those that are yet to start
 	readAt           int64
 }
 

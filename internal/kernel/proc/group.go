@@ -232,11 +232,13 @@ func (w *walk) answer() (any, error) {
 	return w.stopped || anyTrue(&w.round), nil
 }
 
-// ForItsGroup reports, once, whether a signal that the process has got was sent to its whole group.
-func (p *Process) ForItsGroup(signal abi.Signal) bool {
-	was := p.sentToGroup.Has(signal)
+// ForItsGroup returns the process's group, once, if a signal that it has got was sent to all of that. Otherwise it returns 0.
+func (p *Process) ForItsGroup(signal abi.Signal) PID {
+	if !p.sentToGroup.Has(signal) {
+		return 0
+	}
 	p.sentToGroup &^= signal.Set()
-	return was
+	return p.attributes.Group
 }
 
 // FindSession answers with the session of the process group that has an ID, or else of the process that has it.

@@ -126,6 +126,9 @@ func (k *Table) maker(pid PID) node.ID {
 // and below what the id of a CPU's clock can hold.
 const leastEmulatedPID, emulatedPIDs = 1 << 22, 1<<28 - 1<<22
 
+// IsEmulated reports whether a pid is in their range.
+func IsEmulated(pid PID) bool { return pid >= leastEmulatedPID }
+
 // newPID takes the next of this kernel's share of the numbers. hostPID is as in Settings.
 //
 // Such jobs have a count of their own. Many chips may run them at once or in turn, so it begins at a place that follows from the first

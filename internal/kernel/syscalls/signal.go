@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
@@ -283,13 +284,20 @@ func sysKill(c *Call) (uint64, error) {
 	case pid == -1:
 		return 0, proc.KillAll(c.Task, &c.Ask, c.Thread.Process.PID, info, by)
 	case pid < 0 || c.Ask.Begun():
-		return 0, proc.SignalGroup(c.Task, &c.Ask, -pid, info, by)
+		return 0, killGroup(c, -pid, info, by)
 	}
 	a, err := c.Attributes()
 	if err != nil {
 		return 0, err
 	}
-	return 0, proc.SignalGroup(c.Task, &c.Ask, a.Group, info, by)
+	return 0, killGroup(c, a.Group, info, by)
+}
+
+func killGroup(c *Call, group proc.PID, info abi.SigInfo, by *proc.Sender) error {
+	if p := c.Thread.Process; !c.Ask.Begun() && info.Signal != 0 && proc.IsEmulated(group) { // first, since it may kill the caller
+		c.Node.Tell(p.Job.Home, job.SignalOrphans{Job: p.Job, Group: group, Signal: info.Signal})
+	}
+	return proc.SignalGroup(c.Task, &c.Ask, group, info, by)
 }
 
 func killThread(c *Call, pid, tid, signal int, infoAddr uint64) (uint64, error) {

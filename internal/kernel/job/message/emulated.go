@@ -81,7 +81,8 @@ type DescriptorCall struct {
 	Start   *HostProgram
 	Open    *HostOpen
 	// Group says that a signal is for the Program's children too.
-	Group bool
+	Group        bool
+	ProcessGroup int32
 }
 
 // CallKind says what a DescriptorCall does.
@@ -105,6 +106,8 @@ const (
 	PeekCall     // at up to Size bytes of a pipe
 	UnreadCall   // for the Count of a pipe's bytes
 	PipeSizeCall // for the Count that it can hold, which is first set to Size unless that is negative
+	AloneCall    // for the Offset. It fails with EBUSY if another process may have the description, or if that owns a lock
+	OrphansCall  // which sends the signal Size to what the Programs of the job's ProcessGroup have left, if they have ended
 )
 
 // FollowsOutput reports whether another program could take the call for a sign that the job's earlier output has been written.

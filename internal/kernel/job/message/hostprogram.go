@@ -11,6 +11,8 @@ type HostProgram struct {
 	// MostFileSize is math.MaxInt64 if there is no limit.
 	MostFileSize int64
 	Descriptors  []HostDescriptor
+	// ProcessGroup is that of its process in the job.
+	ProcessGroup int32
 }
 
 // A HostDescriptor is one that a HostProgram begins with.
@@ -53,6 +55,8 @@ const (
 	PipeCapacity = 64 << 10
 	// MostHostDescriptor is the highest that a HostProgram is given.
 	MostHostDescriptor = 1023
+	// CallsPerLook is the number of calls that are about as dear as a look at every process of a busy host.
+	CallsPerLook = 128
 	// FirstOpened is above the number of any Descriptor. Those from there on are made by OpenCalls.
 	FirstOpened = 1 << 31
 )

@@ -31,6 +31,8 @@ type Claimed struct {
 	Granted  bool
 	// Alone says that no other program can read the input, so that the job need not wait for the client.
 	Alone bool
+	// Rivals counts the descriptors for that input which the job's HostPrograms had been given before Alone was found out.
+	Rivals uint64
 }
 
 // RecallInput has the kernel drop what the job has not read, with the end of the input and the client's credit.
