@@ -46,3 +46,15 @@ One run each, on a host whose load was three times its cores, so only the large 
 - A lock that the guest held before the description was shared is the folder server's. It cannot move to the client without a moment in which another could take it. So that description is relayed (oc1).
 - A file of the chip's, as in `/dev/shm`, is still a pipe to the program.
 - The loan has no model in `spec/`.
+
+## After oc1 to oc8
+One run each, on a host whose load was 1.5 times its cores.
+
+| | c3ad71be | now |
+|---|--:|--:|
+| 14 KB by the byte from a piped stdin, after a program | 0.05 s | 0.23 s |
+| 3,000 writes to a log, after a program | 0.01 s | 0.58 s |
+| 500 round trips between two guests through FIFOs | under 0.01 s | 7.9 s |
+
+By reading, the last is mostly the check of the folder that follows each call, so that the job sees what the writer had changed. It cannot be left out for bytes that look like the job's own:
+a compiler of the host's takes a jobserver's token, writes its output, and puts the same byte back.
