@@ -3,6 +3,7 @@ package test
 import (
 	"io"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -85,6 +86,53 @@ func TestAJobThatHasLostItsLockIsStopped(t *testing.T) {
 	c.wantStopped(m)
 	expect(t, "the count", onHost(t, c.dir, "cat count"), "1\n")
 	expect(t, "the files", onHost(t, c.dir, "echo *"), "count lock pid\n")
+}
+
+// The keeper has the files that were copied, and removed.
+func TestALockIsLostWhenItsFolderIsCopied(t *testing.T) {
+	t.Parallel()
+	m, dir := localMachine(t), folderWith(t, "mkdir old; : >old/lock")
+	id := m.holdLock(t, "--dir", dir+"/old")
+	run(t, on(t, m.chip, "down"))
+	onHost(t, dir, "cp -a old new; rm -r old")
+	run(t, on(t, m.chip, "up"))
+	begin(t, on(t, m.chip, "attach", "--dir", dir+"/new", id)).ends(125, "lost its lock")
+}
+
+// The folder that has the lock is removed, so no server ever tells what has become of that.
+func TestALockInAFolderThatHasGoneHoldsUpOnlyWhatItMayGuard(t *testing.T) {
+	t.Parallel()
+	m, dir := localMachine(t), folderWith(t, "mkdir work read written; : >work/lock")
+	id := m.holdLock(t, "--dir", dir+"/work", "--mount", dir+"/read:ro", "--mount", dir+"/written")
+	run(t, on(t, m.chip, "down"))
+	onHost(t, dir, "rm -r work")
+	run(t, on(t, m.chip, "up"))
+	m.job(t, "ls", "--dir", dir+"/read").ends(0)
+	waiter := m.job(t, "ls", "--dir", dir+"/written")
+	waitUntil(t, "the job is blocked for its folder", func() bool {
+		return slices.ContainsFunc(jobsOf(t, m.chip), func(job listedJob) bool { return job.ID.String() != id && job.WaitsFor == "folder" })
+	})
+	run(t, on(t, m.chip, "kill", id))
+	waiter.ends(0)
+}
+
+// holdLock detaches a job that locks the file "lock", and returns its id once it sleeps.
+func (m *machine) holdLock(t *testing.T, flags ...string) string {
+	id := strings.TrimSpace(run(t, m.command(t, "exec 7<lock; flock 7; exec sh -c 'cd /; echo locked; exec sleep 600'", append(flags, "--detach")...)))
+	waitUntil(t, "the job has its lock", func() bool { return strings.Contains(run(t, m.client(t, false, "logs", id)), "locked") })
+	return id
+}
+
+// No server can come with that key, and the chip does not answer the keeper's question.
+func TestALockEndsWhenItsKeyIsRevoked(t *testing.T) {
+	t.Parallel()
+	c, dir := newCluster(t, 3, threeKernels), folderWith(t, ": >lock")
+	onHost(t, dir, "cp "+compile(t, crossCompiler, "testdata/lock_holder.c")+" guest")
+	job := begin(t, c.addUser("ann")("exec", "--dir", dir, "./guest", "lock"))
+	waitUntil(t, "the job has its lock", func() bool { return hostLocks(t, dir) != "" })
+	run(t, c.userCommand("revoke", "ann"))
+	job.ends(125, "revoked")
+	onHost(t, dir, "flock -w 60 lock true")
 }
 
 // No server comes to tell the keeper.

@@ -244,15 +244,17 @@ func (c *Chip) awaitGone(ctx context.Context) bool {
 			}
 		case c.peers().catchUp(ctx):
 			heard = time.Now()
-		case time.Since(heard) > backgroundPatience:
+		case time.Since(heard) > backgroundPatience, c.isReplaced(ctx):
 			return true
-		default:
-			if theirs := c.peers().otherHistory(ctx); theirs != nil && c.hasOtherHosts(theirs) {
-				return true
-			}
 		}
 	}
 	return false
+}
+
+// isReplaced reports whether the chip has been put back from a backup, with other hosts than this process knows.
+func (c *Chip) isReplaced(ctx context.Context) bool {
+	theirs := c.peers().otherHistory(ctx)
+	return theirs != nil && c.hasOtherHosts(theirs)
 }
 
 // vacate removes all that a background server has left.

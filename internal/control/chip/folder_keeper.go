@@ -8,6 +8,7 @@ import (
 
 	"rookery/internal/control/chip/process"
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/folder"
 	"rookery/internal/storage/hostfile"
 )
@@ -38,6 +39,8 @@ func keepLocks() error {
 		wanted, err := c.askIfKept(brief.Keeping)
 		if err == nil || !c.IsOutside() {
 			heard = time.Now()
+		} else if errors.Is(err, hostnet.ErrRefused) || c.isReplaced(context.Background()) { // no server can come back with this key
+			return false
 		}
 		return wanted || err != nil && time.Since(heard) < backgroundPatience
 	})

@@ -360,7 +360,7 @@ func (u unmountFolder) Deliver(n *node.Node, _ node.ID) {
 	delete(f.settled, u.Mount)
 	f.setTerms(n, u.Mount, foldermsg.Terms{})
 	g.takeCutFiles(n, f)
-	if f.absence.barred {
+	if f.absence.barred || len(f.absence.untrusted) > 0 {
 		g.reviewBars(n)
 	}
 	g.tidy(n, f)

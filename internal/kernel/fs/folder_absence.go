@@ -30,6 +30,8 @@ type absence struct {
 	doubted map[node.Name]*doubtedLock
 	inquest *inquest
 	barred  bool
+	// untrusted has the mounts that are kept out by themselves, and midCall those through which a call has come to wait for a server.
+	untrusted, midCall []uint32
 	// kin has, by mount, the other folders of its job.
 	kin map[uint32][]Volume
 	// kept says that the present server has locks which no job may want.
@@ -177,7 +179,7 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 		for _, b := range slices.Concat(inOrder(f.absence.adrift)...) {
 			g.report(b.mount, b.problem, "")
 		}
-		f.absence.adrift = nil
+		f.absence.adrift, f.absence.midCall = nil, nil
 		for _, program := range f.busy { // which this server holds by now
 			g.recordWriting(n, f, program, foldermsg.BeginsWriting)
 		}

@@ -1,10 +1,13 @@
 package fs
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
 
@@ -25,6 +28,8 @@ func (g *gateway) awaitServer(t *node.Task, f *folder, v *Volume) error {
 		return abi.EHOSTDOWN
 	case t.Interrupted():
 		return abi.ERESTARTNOINTR
+	case !slices.Contains(f.absence.midCall, v.Mount):
+		f.absence.midCall = append(f.absence.midCall, v.Mount)
 	}
 	return g.awaitReturn(t, f, v.Mount)
 }
@@ -46,7 +51,11 @@ func (f *folder) blockFrom(t *node.Task, mount uint32, since int64) {
 		_ = t.WakeAt(since + BlockedAfter)
 	default:
 		f.blocked = append(f.blocked, mount)
-		t.Node.Tell(anchor, noteBlocked{mount, true})
+		note := noteBlocked{Mount: mount, Is: true}
+		if !f.reachable() {
+			note.Away = f.name
+		}
+		t.Node.Tell(anchor, note)
 	}
 }
 
@@ -54,7 +63,7 @@ func (f *folder) blockFrom(t *node.Task, mount uint32, since int64) {
 func (f *folder) unblock(n *node.Node, which uint32) {
 	f.blocked = slices.DeleteFunc(f.blocked, func(mount uint32) bool {
 		if which == 0 || mount == which {
-			n.Tell(f.anchors[mount], noteBlocked{mount, false})
+			n.Tell(f.anchors[mount], noteBlocked{Mount: mount})
 			return true
 		}
 		return false
@@ -67,23 +76,29 @@ type gatewayMount struct {
 	mount   uint32
 }
 
+func (m gatewayMount) compare(other gatewayMount) int {
+	return cmp.Or(cmp.Compare(m.gateway, other.gateway), cmp.Compare(m.mount, other.mount))
+}
+
 // blockedMounts are those of the jobs that a kernel anchors.
 type blockedMounts struct {
-	is      map[gatewayMount]bool
+	is      map[gatewayMount]noteBlocked
 	changed node.Queue
 }
 
-var blockedMountsPart = node.NewPart(func(*node.Node) *blockedMounts { return &blockedMounts{is: map[gatewayMount]bool{}} })
+var blockedMountsPart = node.NewPart(func(*node.Node) *blockedMounts { return &blockedMounts{is: map[gatewayMount]noteBlocked{}} })
 
 type noteBlocked struct {
 	Mount uint32
 	Is    bool
+	// Away is the folder, if it is out of reach of all jobs.
+	Away foldermsg.Folder
 }
 
 func (b noteBlocked) Deliver(n *node.Node, gateway node.ID) {
 	all := blockedMountsPart.Of(n)
 	if key := (gatewayMount{gateway, b.Mount}); b.Is {
-		all.is[key] = true
+		all.is[key] = b
 	} else {
 		delete(all.is, key)
 	}
@@ -92,7 +107,13 @@ func (b noteBlocked) Deliver(n *node.Node, gateway node.ID) {
 
 // AwaitsFolder reports, at a job's anchor, whether it has come to wait for the server of one of its folders.
 func AwaitsFolder(n *node.Node, volumes []Volume) bool {
-	return slices.ContainsFunc(volumes, func(v Volume) bool { return blockedMountsPart.Of(n).is[gatewayMount{v.Anchor, v.Mount}] })
+	return slices.ContainsFunc(volumes, func(v Volume) bool { return blockedMountsPart.Of(n).is[gatewayMount{v.Anchor, v.Mount}].Is })
+}
+
+// AwaitsMount is AwaitsFolder for a job that is in MountFolder, and so has no volume yet.
+func AwaitsMount(n *node.Node, name foldermsg.Folder) bool {
+	all := blockedMountsPart.Of(n).is
+	return slices.ContainsFunc(slices.SortedFunc(maps.Keys(all), gatewayMount.compare), func(m gatewayMount) bool { return all[m].Away == name })
 }
 
 // WatchAwaited is AwaitsFolder, and has t woken when that may have changed.

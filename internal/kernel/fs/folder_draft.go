@@ -37,6 +37,10 @@ func (c *nameChange) endsDraft() bool { return c.ofDraft && c.op != foldermsg.Cr
 type firstLink struct {
 	create, rename, remove, createInPlace *nameChange
 	fill, forget                          node.Ask
+	locking                               hostLocking
+	locked                                bool
+	lockError                             error
+	stops                                 node.Round
 }
 
 func newFirstLink(n *node.Node, at place, file Entry) *firstLink {
@@ -63,7 +67,10 @@ func (l *firstLink) step(t *node.Task) error {
 	} else if err != nil {
 		return err
 	}
-	_, failure := edit[any](t, &l.fill, file, rewrite{})
+	failure := l.lock(t, file)
+	if failure == nil {
+		_, failure = edit[any](t, &l.fill, file, rewrite{})
+	}
 	if failure == nil {
 		failure = l.rename.step(t)
 	}
@@ -81,17 +88,56 @@ func (l *firstLink) step(t *node.Task) error {
 		g.unindex(file.Inode, record)
 		g.files.Delete(file.Inode)
 	}
+	if f := g.folder(file.Volume.Number); f != nil && f.locked[file.Inode] != nil { // the next draft is another file of the host's
+		if f.noteLocks(file.Inode, nil); len(f.servers) > 0 {
+			g.put(t.Node, f, file.Inode, func(number uint64) any {
+				return foldermsg.Lock{Question: number, File: foldermsg.Target{Handle: handleFor(file.Inode)}, Flock: abi.F_UNLCK}
+			})
+		}
+	}
 	return failure
+}
+
+// lock gives the host the locks that were taken while it had nothing of the file. Later ones get there by themselves.
+func (l *firstLink) lock(t *node.Task, file Ref) error {
+	g := gatewayPart.Of(t.Node)
+	f := g.folder(file.Volume.Number)
+	if l.locked = l.locked || l.locking.line == nil && len(locksOn(t.Node, file.Inode)) == 0; l.locked {
+		return l.lockError
+	}
+	err := l.locking.takeTurn(t, file.Inode)
+	if err == nil && f != nil {
+		err = l.locking.ask(t, f, file.Inode, locksOn(t.Node, file.Inode), false)
+	}
+	if err == node.ErrWait {
+		return err
+	}
+	if l.locking.end(t, file.Inode); err == errAbsent {
+		if err = abi.EINTR; !t.Killed() {
+			if f.reachable() {
+				t.Wake()
+			}
+			return g.awaitReturn(t, f, file.Volume.Mount)
+		}
+	}
+	l.locked, l.lockError = true, err
+	return err
 }
 
 func (l *firstLink) stepInPlace(t *node.Task, file Ref) error {
 	if err := l.createInPlace.step(t); err != nil {
 		return err
 	}
+	wasLocked, g := l.locked, gatewayPart.Of(t.Node)
+	if err := l.lock(t, file); err == node.ErrWait {
+		return err
+	} else if f := g.folder(file.Volume.Number); err != nil && !wasLocked && f != nil {
+		g.stopLockers(t, &l.stops, f, file.Inode, f.lockersOf(locksOn(t.Node, file.Inode)))
+	}
 	if _, err := edit[any](t, &l.fill, file, rewrite{}); err == node.ErrWait { // no other error can take the name back
 		return err
 	}
-	return nil
+	return l.stops.Wait()
 }
 
 // forgetDraft is the Edit that undoes a first rewrite.

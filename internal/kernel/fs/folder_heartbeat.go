@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -34,10 +35,17 @@ const (
 // A trust is what one kernel has in one folder.
 type trust struct {
 	until int64
+	// except has the mounts that have no part in it: see folder_inquest.go.
+	except []uint32
 	// asking has the mount of each renewal that is under way, since askedAt. It is 0 for one that no call waits for.
 	asking  []uint32
 	askedAt int64
 	changed node.Queue
+}
+
+// covers reports whether a mount has it beyond some time.
+func (tr *trust) covers(mount uint32, at int64) bool {
+	return at < tr.until && !slices.Contains(tr.except, mount)
 }
 
 type trusts struct{ in map[folderKey]*trust }
@@ -53,7 +61,7 @@ func isTrusted(n *node.Node, v *Volume) bool {
 		return true
 	}
 	tr := trustsPart.Of(n).in[v.folder()]
-	return tr != nil && n.Now()+renewWithin < tr.until
+	return tr != nil && tr.covers(v.Mount, n.Now()+renewWithin)
 }
 
 // awaitTrust returns nil if a call may begin to use a volume. It is for one that has done nothing yet, since a signal makes that start again.
@@ -63,7 +71,7 @@ func awaitTrust(t *node.Task, v *Volume) error {
 		return nil
 	}
 	tr := trustsPart.Of(n).open(n, v.folder())
-	if n.Now() < tr.until {
+	if tr.covers(v.Mount, n.Now()) {
 		if len(tr.asking) == 0 {
 			tr.renew(n, v.folder(), 0)
 		}
@@ -166,23 +174,28 @@ type askTrust struct {
 	Folder folderKey
 	Mount  uint32
 
-	question *question
+	question  *question
+	keptOutAt int64
 }
 
 func (r *askTrust) Serve(t *node.Task) (any, error) {
 	n, g := t.Node, gatewayPart.Of(t.Node)
 	f := g.folder(r.Folder.Number)
 	if f == nil { // no name leads there any more, and what is open is the chip's alone
-		return grantTrust{r.Folder, n.Now() + trustSpan}, nil
+		return grantTrust{Folder: r.Folder, Until: n.Now() + trustSpan}, nil
 	}
 	h := &f.heartbeat
 	switch q := r.question; {
 	case !f.isPresent():
 		r.question = nil
 		return nil, g.awaitReturn(t, f, r.Mount)
+	case slices.Contains(f.absence.untrusted, r.Mount):
+		r.question, r.keptOutAt = nil, cmp.Or(r.keptOutAt, n.Now())
+		f.blockFrom(t, r.Mount, r.keptOutAt)
+		return nil, g.changed.Wait(t)
 	case q != nil && q.done && q.err != errAbsent, n.Now()+trustSpan/2 < h.until:
 		h.holders.Add(t.From)
-		return grantTrust{r.Folder, h.until}, nil
+		return grantTrust{r.Folder, h.until, slices.Clone(f.absence.untrusted)}, nil
 	case h.question == nil || h.question.done:
 		h.question = g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Check{Question: number, Brief: true} })
 	}
@@ -195,8 +208,10 @@ func (r *askTrust) Serve(t *node.Task) (any, error) {
 type grantTrust struct {
 	Folder folderKey
 	Until  int64
+	Except []uint32
 }
 
 func (g grantTrust) Install(n *node.Node) {
-	trustsPart.Of(n).in[g.Folder].until = max(g.Until, n.Now()+leastTrust)
+	tr := trustsPart.Of(n).in[g.Folder]
+	tr.until, tr.except = max(g.Until, n.Now()+leastTrust), g.Except
 }

@@ -13,8 +13,11 @@ import (
 // A folder's machine keeps the jobs' locks from one server to the next, but not through a reboot. Nobody can tell what a lock guarded.
 // spec/keptlocks is the model.
 //
-// Invariant: a job never goes on as if it had a lock that it has lost. While a lock is in doubt, all the folders of its job are out of
-// reach. They come back once a server has shown that the lock has had no break, or the job has been stopped.
+// Invariant: a job never goes on as if it had a lock that it has lost. While a job has a lock that is in doubt, all its folders are out of
+// its reach. They come back once a server has shown that the lock has had no break, or the job has given it up or been stopped.
+//
+// A page fault needs no trust, and a call that waits for a server has had it. So a folder is barred to all jobs, unless that one can
+// only read it and is not in the middle of a call there. Then it is enough that its mount gets no trust.
 
 func init() { codec.Register((*inquest)(nil)) }
 
@@ -40,6 +43,9 @@ func (f *folder) lockersOf(locks []lock) (lockers []locker) {
 // A doubtedLock stands for those on one file.
 type doubtedLock struct {
 	lockers []locker
+	// holders are those of them that may still rely on it. Once it is lost, they count until they have been stopped.
+	holders []locker
+	lost    bool
 	// term is the last in which a server is known to have had them, with no break.
 	term uint64
 	// endedAfter is 0, unless that server had been asked to give them all up. Then it is the last change that went before.
@@ -74,7 +80,10 @@ func (g *gateway) doubtLocks(n *node.Node, f *folder) {
 	}
 	for _, file := range slices.SortedFunc(maps.Keys(f.locked), compareInodes) {
 		if a.doubted[file] == nil {
-			a.doubted[file] = &doubtedLock{term: f.journal.term}
+			a.doubted[file] = &doubtedLock{term: f.journal.term, holders: f.locked[file]}
+			if lockTurnsPart.Of(n).lines[file] == nil { // or else a call may be about to get what the server has
+				a.doubted[file].holders = f.lockersOf(locksOn(n, file))
+			}
 		}
 		a.doubted[file].lockers = f.locked[file]
 	}
@@ -109,15 +118,45 @@ func (f *folder) doubtedKin() []Volume {
 	return f.kinOf(lockers)
 }
 
+// noteUnlocked follows an unlock on the chip, which no server may have heard of.
+func (g *gateway) noteUnlocked(n *node.Node, file node.Name) {
+	for _, f := range g.folders {
+		if l := f.absence.doubted[file]; l != nil && !l.lost {
+			l.holders = f.lockersOf(locksOn(n, file))
+			g.reviewBars(n)
+		}
+	}
+}
+
 // reviewBars follows the beginning and the end of each doubt, and of each mount.
 func (g *gateway) reviewBars(n *node.Node) {
 	var kin []Volume
 	for _, f := range g.folders {
-		kin = append(kin, f.doubtedKin()...)
+		for _, l := range inOrder(f.absence.doubted) {
+			kin = append(kin, f.kinOf(l.holders)...)
+		}
 	}
 	for _, f := range g.folders {
 		a, was := &f.absence, f.absence.barred
-		if a.barred = a.inquest != nil || g.isAmong(f, kin); a.barred && !was {
+		var untrusted []uint32
+		a.barred = a.inquest != nil
+		for _, v := range kin {
+			switch {
+			case v.Number != f.number || !g.isUsed(f, v.Mount) || slices.Contains(untrusted, v.Mount):
+			case v.ReadOnly && !slices.Contains(a.midCall, v.Mount):
+				untrusted = append(untrusted, v.Mount)
+			default:
+				a.barred = true
+			}
+		}
+		changed := !slices.Equal(untrusted, a.untrusted)
+		if a.untrusted = untrusted; changed {
+			f.endTrust(n)
+		}
+		if (changed || was && !a.barred) && f.reachable() {
+			f.unblock(n, 0) // those that still wait say so again
+		}
+		if a.barred && !was {
 			g.loseReach(n, f)
 			a.missed = true
 		} else if was && !a.barred {
@@ -186,6 +225,7 @@ func (r *inquest) Serve(t *node.Task) (any, error) {
 func (r *inquest) judge(t *node.Task, g *gateway, f *folder) {
 	for _, file := range slices.SortedFunc(maps.Keys(f.absence.doubted), compareInodes) {
 		if l := f.absence.doubted[file]; l.term != f.journal.term {
+			l.lost = true
 			g.stopLockers(t, &r.stops, f, file, l.lockers)
 			delete(f.locked, file)
 			dropLocks(t.Node, liveKey(file), func(l lock) bool { return l.Folder == f.number })

@@ -54,10 +54,17 @@ func (h *hostLocking) end(t *node.Task, file node.Name) {
 
 // step has the server hold those of some locks that are its folder's. It is for the task whose turn it is.
 func (h *hostLocking) step(t *node.Task, f *folder, file node.Name, locks []lock, test bool) error {
-	n, g := t.Node, gatewayPart.Of(t.Node)
 	if err := h.gathering.step(t, f); err != nil {
 		return err
+	} else if err := h.ask(t, f, file, locks, test); err != nil || h.question == nil || h.question.err != nil {
+		return err
 	}
+	return h.followUp.awaitQuestions(t, f) // a catchUp needs the turn, so none may be waited for here
+}
+
+// ask is step for a change that orders nothing, neither the job's writes nor the host's.
+func (h *hostLocking) ask(t *node.Task, f *folder, file node.Name, locks []lock, test bool) error {
+	n, g := t.Node, gatewayPart.Of(t.Node)
 	if h.question == nil {
 		if g.files.Look(file) == nil && f.locked[file] == nil {
 			return nil
@@ -90,10 +97,8 @@ func (h *hostLocking) step(t *node.Task, f *folder, file node.Name, locks []lock
 			return err // it may only have moved while no server held it, and be locked there
 		}
 		return nil // the host has removed the file, so no program there can come by its lock
-	} else if err != nil {
-		return err
 	}
-	return h.followUp.awaitQuestions(t, f) // a catchUp needs the turn, so none may be waited for here
+	return err
 }
 
 // unionOf returns the locks that a folder's server must hold.
@@ -130,9 +135,9 @@ func (f *folder) noteLocks(file node.Name, locks []lock) {
 		delete(f.locked, file)
 		delete(f.absence.doubted, file)
 	} else if f.locked[file] = lockers; doubt != nil {
-		doubt.lockers = lockers
+		doubt.lockers, doubt.holders = lockers, lockers
 	} else if f.absence.inquest != nil { // the question was under way as that began
-		f.absence.doubted[file] = &doubtedLock{lockers: lockers, term: f.journal.term}
+		f.absence.doubted[file] = &doubtedLock{lockers: lockers, holders: lockers, term: f.journal.term}
 	}
 }
 
@@ -190,7 +195,9 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 		return nil, err
 	}
 	question := w.locking.question
-	w.locking.end(t, r.File.Inode)
+	if w.locking.end(t, r.File.Inode); r.Lock.Type == abi.F_UNLCK {
+		defer g.noteUnlocked(t.Node, r.File.Inode)
+	}
 	switch {
 	case err == nil && !r.Test && (w.folder.absence.catchingUp > 0 || r.Lock.Type != abi.F_UNLCK && len(w.folder.absence.kin[r.Lock.Mount]) > 0):
 		if _, err := r.step(t); err != nil {
@@ -275,5 +282,6 @@ func (r *unlockLive) Serve(t *node.Task) (any, error) {
 		}
 	}
 	r.turn.end(t, file)
+	defer gatewayPart.Of(t.Node).noteUnlocked(t.Node, file)
 	return r.unlockAll.Serve(t)
 }

@@ -113,12 +113,7 @@ func TestAnUnnamedFileIsWholeOnceTheHostHasItsName(t *testing.T) {
 		file := c.must(2, c.path("/a").opening(abi.O_TMPFILE|abi.O_RDWR)).(caps.Ticket)
 		c.must(2, using(file, &caps.Write{Bytes: []byte("whole")}))
 		open := c.must(2, using(file, identify{})).(opened)
-		link := func(name string) error {
-			descriptor := c.path("")
-			descriptor.stage, descriptor.found, descriptor.via, descriptor.dir, descriptor.name = atEnd, open.Node, open.Cap, open.Dir, open.Name
-			_, err := c.try(2, descriptor.linking(c.path("/a/"+name)))
-			return err
-		}
+		link := func(name string) error { return c.linkOpened(open, "/a/"+name) }
 		rivalled := false
 		c.fault = func() {
 			if f := c.host.find("object"); f == nil && random.IntN(30) == 0 {

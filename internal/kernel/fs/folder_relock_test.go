@@ -113,6 +113,38 @@ func TestALockInDoubtBarsTheJobsOtherFolder(t *testing.T) {
 	})
 }
 
+// The folder of the lock never comes back. The job has the other as /b, and another job has it as /tmp/c.
+func TestALockInDoubtBarsNoMoreThanItMust(t *testing.T) {
+	for _, readOnly := range []bool{false, true} {
+		eachSeed(t, 10, func(t *testing.T, random *rand.Rand) {
+			c := newLiveChip(t, random, "locks", "data")
+			c.host.write("data/f", "old")
+			locks, data := c.serve("locks"), c.serve("data")
+			JoinFolders(c.Nodes[0], []Volume{c.mount(locks, "/a", false), c.mount(data, "/b", readOnly)})
+			c.mount(data, "/tmp/c", false)
+			lock := c.must(2, c.path("/a/lock").opening(abi.O_CREAT|abi.O_RDWR)).(caps.Ticket)
+			c.must(2, using(lock, &Flock{Type: abi.F_WRLCK}))
+			c.rest()
+			c.kill(locks)
+			c.rest()
+			others := c.Start(2, c.path("/tmp/c/f").reading())
+			if c.finishes(others) != readOnly {
+				t.Fatalf("the other job's read has ended: %v", others.Done)
+			}
+			own := c.Start(2, c.path("/b/f").reading())
+			if c.finishes(own) {
+				t.Fatal("the job goes on")
+			}
+			lock.Drop(c.Nodes[2])
+			if c.Nodes[2].Drain(); !c.finishes(others) || !c.finishes(own) {
+				t.Fatal("the folder stays out of reach, though nobody has the lock")
+			}
+			c.attach(locks)
+			c.end()
+		})
+	}
+}
+
 // One that stands by replaces the server at each point of the call in turn. The host has moved an open directory, so the call waits for a tracer.
 func TestALockIsOnTheHostWheneverItsServerWasReplaced(t *testing.T) {
 	for at := range 20 {
@@ -249,4 +281,51 @@ func TestALockIsKeptOnlyIfItHasHadNoBreak(t *testing.T) {
 			file.Drop(c.Nodes[2])
 		})
 	}
+}
+
+// The host has taken the first name, and the server is replaced at each point of the second link in turn.
+func TestAnUnnamedFileIsLockedOnceTheHostHasItsName(t *testing.T) {
+	for at := range 30 {
+		oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+			file := c.must(2, c.path("/a").opening(abi.O_TMPFILE|abi.O_RDWR)).(caps.Ticket)
+			c.must(2, using(file, &Flock{Type: abi.F_WRLCK}))
+			open := c.must(2, using(file, identify{})).(opened)
+			c.fault = func() {
+				if len(s.flocks) > 0 && c.host.find("taken") == nil {
+					c.host.write("taken", "host's")
+				}
+			}
+			if err := c.linkOpened(open, "/a/taken"); err != abi.EEXIST {
+				t.Fatalf("the first link gave %v", err)
+			}
+			c.rest()
+			for _, kind := range s.flocks {
+				if kind != abi.F_UNLCK {
+					t.Fatal("the server keeps the lock of a draft that has gone")
+				}
+			}
+			steps := 0
+			s.keepsLocks, c.fault = true, func() {
+				if f := c.host.find("free"); f != nil && s.flocks[f] != abi.F_WRLCK {
+					t.Fatal("the host has the name, and can take the lock")
+				} else if steps++; steps == 2*at+1 {
+					c.kill(s)
+					c.attach(s)
+				}
+			}
+			err := c.linkOpened(open, "/a/free")
+			if c.fault = nil; err != nil {
+				t.Fatalf("the second link gave %v", err)
+			}
+			file.Drop(c.Nodes[2])
+		})
+	}
+}
+
+// linkOpened is linkat of a descriptor of kernel 2's.
+func (c *liveChip) linkOpened(open opened, to string) error {
+	descriptor := c.path("")
+	descriptor.stage, descriptor.found, descriptor.via, descriptor.dir, descriptor.name = atEnd, open.Node, open.Cap, open.Dir, open.Name
+	_, err := c.try(2, descriptor.linking(c.path(to)))
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
@@ -35,8 +36,9 @@ type launch struct {
 	aliasing  aliasing
 	untried   []string
 	spawn     proc.Spawn
-	refusal   *message.Refused // the best reason so far
-	cutBy     abi.Signal       // by which its user has asked for it to be over
+	refusal   *message.Refused  // the best reason so far
+	awaited   *foldermsg.Folder // while it waits for that
+	cutBy     abi.Signal        // by which its user has asked for it to be over
 }
 
 // stepUnlessStopped is step, which it cuts short for a job that is stopped while it waits for a folder.

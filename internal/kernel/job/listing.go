@@ -129,7 +129,7 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 		d.State, d.Status = message.Finished, new(j.exited.Status())
 	case j.reservation.Waits():
 		d.State, d.WaitsFor = message.Queued, message.ForMemory
-	case fs.AwaitsFolder(n, j.folders):
+	case fs.AwaitsFolder(n, j.folders), j.stage == launching && j.launch.awaited != nil && fs.AwaitsMount(n, *j.launch.awaited):
 		d.State, d.WaitsFor = message.Blocked, message.ForFolder
 	case j.isBlocked(n):
 		d.State = message.Blocked

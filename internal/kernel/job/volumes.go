@@ -79,6 +79,7 @@ func (l *launch) openFolder(t *node.Task, j *job, m message.Mount, owner cred.Ow
 		program = path.Join("/", j.start.Cwd, e.Program)
 	}
 	v, err := fs.MountFolder(t, &l.folder, m.Live, m.Terms, m.Dir, program, m.ReadOnly, owner)
+	l.awaited = nil
 	switch err {
 	case nil:
 		if !slices.Contains(j.folders, v) {
@@ -86,7 +87,7 @@ func (l *launch) openFolder(t *node.Task, j *job, m message.Mount, owner cred.Ow
 			fs.JoinFolders(t.Node, j.folders)
 		}
 	case node.ErrWait:
-		if j.stopping != nil {
+		if l.awaited = new(m.Live); j.stopping != nil {
 			l.folder.Interrupt(t)
 		}
 	case abi.EXDEV:

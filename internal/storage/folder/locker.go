@@ -33,6 +33,7 @@ type locker struct {
 // A keptLock is a lockedFile in a locker. Its descriptors follow in the order of the fields.
 type keptLock struct {
 	Since                     uint64
+	Top                       foldermsg.FileID
 	Handle                    foldermsg.Handle
 	Flocked, Ranged, Writable bool
 	Flock                     int16
@@ -155,7 +156,7 @@ func (s *server) saveLocks() {
 	}
 	var locks []keptLock
 	for handle, l := range s.locks {
-		kept := keptLock{Since: l.since, Handle: handle, Flocked: l.flocked != nil, Ranged: l.ranged != nil, Writable: l.writable, Flock: l.flock, Ranges: l.ranges}
+		kept := keptLock{Since: l.since, Top: l.top, Handle: handle, Flocked: l.flocked != nil, Ranged: l.ranged != nil, Writable: l.writable, Flock: l.flock, Ranges: l.ranges}
 		for _, f := range l.openFiles() {
 			kept.fds = append(kept.fds, int(f.Fd()))
 		}
@@ -240,7 +241,7 @@ func (s *server) takeKept(kept keptLock) {
 		closeAll(kept.fds)
 		return
 	}
-	l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable, since: kept.Since, taken: lockCost * len(kept.fds)}
+	l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable, since: kept.Since, top: kept.Top, taken: lockCost * len(kept.fds)}
 	descriptorsTaken.Add(int64(l.taken)) // whatever the ceiling, since they are open already
 	if kept.Flocked {
 		l.flocked = os.NewFile(uintptr(kept.fds[0]), "the file")
@@ -262,6 +263,10 @@ func (s *server) offerLocks(ctx context.Context, m foldermsg.Serving) error {
 			return err
 		}
 	}
+	// In a copy of the folder, the same Handles stand for other files.
+	if err := s.endLocks(ctx, func(l *lockedFile) bool { return l.top != s.top.id }); err != nil {
+		return err
+	}
 	if err := s.holdRemoved(ctx); err != nil || len(s.locks) == 0 {
 		return err
 	}
@@ -272,14 +277,19 @@ func (s *server) offerLocks(ctx context.Context, m foldermsg.Serving) error {
 	return s.send(ctx, kept)
 }
 
-// endInherited gives up the locks that the chip has not named in this term. A paused server may have their files open too.
+// endInherited gives up the locks that the chip has not named in this term.
 func (s *server) endInherited(ctx context.Context) error {
-	if !slices.ContainsFunc(slices.Collect(maps.Values(s.locks)), func(l *lockedFile) bool { return l.inherited }) {
+	return s.endLocks(ctx, func(l *lockedFile) bool { return l.inherited })
+}
+
+// endLocks gives up some. A paused server may have their files open too.
+func (s *server) endLocks(ctx context.Context, ends func(*lockedFile) bool) error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(s.locks)), ends) {
 		return nil
 	}
 	return s.withLedger(ctx, func() {
 		for handle, l := range s.locks {
-			if l.inherited {
+			if ends(l) {
 				_ = l.set(abi.F_UNLCK, nil) // or else the close does it
 				l.close()
 				delete(s.locks, handle)

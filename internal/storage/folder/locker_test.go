@@ -2,6 +2,7 @@ package folder
 
 import (
 	"os"
+	"os/exec"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/abi"
+	"rookery/internal/harness/need"
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
@@ -42,6 +44,40 @@ func TestManyLocksOutlastTheirServer(t *testing.T) {
 	}
 	s.locker.close()
 	expect(t, "the host's lock once that has let go", g.flock("1"), nil)
+}
+
+// Linux counts all of a user's descriptors in flight against the sender's limit. A lock that has changed must not be passed on as it was.
+func TestALockThatCannotBeSentIsHeldButNotKept(t *testing.T) {
+	const variable, limit = "ROOKERY_TEST_IN_FLIGHT", 32
+	if os.Getenv(variable) == "" {
+		args := []string{"env", variable + "=1", os.Args[0], "-test.run=^" + t.Name() + "$"}
+		if os.Geteuid() == 0 {
+			need.Programs(t, "setpriv")
+			args = append([]string{"setpriv", "--bounding-set=-sys_resource,-sys_admin"}, args...)
+		}
+		if said, err := exec.Command(args[0], args[1:]...).CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, said)
+		}
+		return
+	}
+	g := &gateway{T: t, dir: t.TempDir()}
+	g.host(": >lock; : >other")
+	l, other := &lockedFile{flocked: g.keepOpen("lock"), flock: abi.F_WRLCK}, g.keepOpen("other")
+	g.check(l.setFlock(l.flock))
+	s := &server{locker: newLocker(), locks: map[foldermsg.Handle]*lockedFile{1: l}}
+	s.saveLocks()
+	expect(t, "how many messages there are at first", len(s.locker.queued), 1)
+	in, out, err := socketPair()
+	defer out.Close()
+	g.check(err)
+	g.check(unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}))
+	for sent := 0; err == nil && sent <= 2*limit; sent++ {
+		err = sendFile(in, other)
+	}
+	expect(t, "the last send", err, error(unix.ETOOMANYREFS))
+	s.saveLocks()
+	expect(t, "the host's lock", g.flock("lock"), error(unix.EWOULDBLOCK))
+	expect(t, "how many the next server has", len(readShelf(s.locker.shelf)), 0)
 }
 
 // It was starved, and comes to a Lock only when the next has begun.

@@ -23,8 +23,9 @@ type lockedFile struct {
 	rivalry
 	// inherited says that it is from an earlier term, and the chip has not named it since. The last change of its locks may be missing above.
 	inherited bool
-	taken     int    // of the budget
-	since     uint64 // as in foldermsg.KeptFile
+	taken     int              // of the budget
+	since     uint64           // as in foldermsg.KeptFile
+	top       foldermsg.FileID // of the server that took it
 }
 
 func (l *lockedFile) close() {
@@ -41,7 +42,7 @@ func (l *lockedFile) openFiles() []*os.File {
 func (s *server) lock(ctx context.Context, m foldermsg.Lock) error {
 	l := s.locks[m.File.Handle]
 	if l == nil {
-		l = &lockedFile{flock: abi.F_UNLCK, since: s.ledger.term}
+		l = &lockedFile{flock: abi.F_UNLCK, since: s.ledger.term, top: s.top.id}
 	}
 	answer, gains := foldermsg.Locked{Question: m.Question}, !m.Test && (l.inherited || l.gains(m))
 	var name event

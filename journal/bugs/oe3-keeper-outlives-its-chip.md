@@ -1,0 +1,13 @@
+# oe3: with `--connect`, the keeper of locks outlived its chip by a day
+
+**How it showed.** A chip was removed and made anew at the same address. The host's file stayed locked. A revoked key had the same cause.
+
+**Found by** a model that tested the fix of ra1.
+
+**Cause.** The keeper took a refusal for silence.
+
+**Fix.** It ends on what ends a background server: a refusal, or a chip that has been put back with other hosts.
+
+**Test.** `TestALockEndsWhenItsKeyIsRevoked`.
+
+**Cost.** A job that has a lock when its key is revoked is stopped when a new key attaches to it.
