@@ -113,7 +113,7 @@ func TestALockInDoubtBarsTheJobsOtherFolder(t *testing.T) {
 	})
 }
 
-// The folder of the lock never comes back. The job has the other as /b, and another job has it as /tmp/c.
+// The folder of the lock never comes back. The job has the other as /b, and another job has it as /tmp.
 func TestALockInDoubtBarsNoMoreThanItMust(t *testing.T) {
 	for _, readOnly := range []bool{false, true} {
 		eachSeed(t, 10, func(t *testing.T, random *rand.Rand) {
@@ -121,13 +121,13 @@ func TestALockInDoubtBarsNoMoreThanItMust(t *testing.T) {
 			c.host.write("data/f", "old")
 			locks, data := c.serve("locks"), c.serve("data")
 			JoinFolders(c.Nodes[0], []Volume{c.mount(locks, "/a", false), c.mount(data, "/b", readOnly)})
-			c.mount(data, "/tmp/c", false)
+			c.mount(data, "/tmp", false)
 			lock := c.must(2, c.path("/a/lock").opening(abi.O_CREAT|abi.O_RDWR)).(caps.Ticket)
 			c.must(2, using(lock, &Flock{Type: abi.F_WRLCK}))
 			c.rest()
 			c.kill(locks)
 			c.rest()
-			others := c.Start(2, c.path("/tmp/c/f").reading())
+			others := c.Start(2, c.path("/tmp/f").reading())
 			if c.finishes(others) != readOnly {
 				t.Fatalf("the other job's read has ended: %v", others.Done)
 			}
