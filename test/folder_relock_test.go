@@ -99,21 +99,23 @@ func TestALockIsLostWhenItsFolderIsCopied(t *testing.T) {
 	begin(t, on(t, m.chip, "attach", "--dir", dir+"/new", id)).ends(125, "lost its lock")
 }
 
-// The folder that has the lock is removed, so no server ever tells what has become of that.
+// The folder that has the lock is moved away, so no server ever tells what has become of that.
 func TestALockInAFolderThatHasGoneHoldsUpOnlyWhatItMayGuard(t *testing.T) {
 	t.Parallel()
 	m, dir := localMachine(t), folderWith(t, "mkdir work read written; : >work/lock")
 	id := m.holdLock(t, "--dir", dir+"/work", "--mount", dir+"/read:ro", "--mount", dir+"/written")
 	run(t, on(t, m.chip, "down"))
-	onHost(t, dir, "rm -r work")
+	onHost(t, dir, "mv work moved")
 	run(t, on(t, m.chip, "up"))
 	m.job(t, "ls", "--dir", dir+"/read").ends(0)
 	waiter := m.job(t, "ls", "--dir", dir+"/written")
 	waitUntil(t, "the job is blocked for its folder", func() bool {
 		return slices.ContainsFunc(jobsOf(t, m.chip), func(job listedJob) bool { return job.ID.String() != id && job.WaitsFor == "folder" })
 	})
+	onHost(t, dir, "! flock -n moved/lock true")
 	run(t, on(t, m.chip, "kill", id))
 	waiter.ends(0)
+	onHost(t, dir, "flock -w 60 moved/lock true")
 }
 
 // holdLock detaches a job that locks the file "lock", and returns its id once it sleeps.
@@ -316,8 +318,8 @@ func TestALockThatEndsWhileItsServerIsDeadIsReleased(t *testing.T) {
 	resume := must(rig.Pause(supervisor))(t)
 	defer resume()
 	must(0, rig.Signal(m.server(sh), syscall.SIGKILL))(t)
-	m.job(t, "echo >/tmp/go; read x </tmp/done").ends(0)
 	onHost(t, dir, "! flock -n lock true")
+	m.job(t, "echo >/tmp/go; read x </tmp/done").ends(0)
 	resume()
 	onHost(t, dir, "flock -w 60 lock true")
 	sh.exits(0)

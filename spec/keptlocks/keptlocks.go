@@ -22,6 +22,7 @@ var variants = map[string]string{
 	"own-folder":   "a lock that is in doubt bars only its own folder",
 	"when-missed":  "a lock is in doubt only once its own folder's server has been missed",
 	"early-unlock": "a lock is given up before the other folder has its changes",
+	"early-end":    "a keeper with no server ends as soon as the job has given the lock up",
 	"no-keeper":    "the lock ends with its server",
 }
 
@@ -84,6 +85,8 @@ func next(x *search.Stepper[state]) {
 		x.Try(search.Step{Format: "the job gives the lock up"}, func(t *state) { t.givenUp = true })
 	} else if s.servers[own] == serving && !s.doubted && (!s.behind || variant == "early-unlock") {
 		x.Try(search.Step{Format: "the server gives the lock up"}, func(t *state) { t.onHost = false })
+	} else if s.servers[own] == missed && (!s.behind || variant == "early-end") {
+		x.Try(search.Step{Format: "the keeper ends"}, func(t *state) { t.onHost = false })
 	}
 	if !s.onHost {
 		x.Try(search.Step{Format: "the host takes the lock"}, func(t *state) {

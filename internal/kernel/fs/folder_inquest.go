@@ -248,8 +248,26 @@ func (g *gateway) stopLockers(t *node.Task, round *node.Round, f *folder, file n
 	}
 }
 
+// forgetGivenUp is for a folder whose keeper lives. A lock needs no server to end, if the host has all that was changed under it.
+func (g *gateway) forgetGivenUp(f *folder) {
+	isBehind := func(v Volume) bool {
+		other := g.folder(v.Number)
+		return other != nil && !v.ReadOnly && (len(other.writers) > 0 || other.resending > 0 || other.journal.answered < other.journal.last)
+	}
+	for _, file := range slices.SortedFunc(maps.Keys(f.absence.doubted), compareInodes) {
+		if l := f.absence.doubted[file]; len(l.holders) == 0 && !l.lost && !slices.ContainsFunc(append(f.kinOf(l.lockers), f.volume()), isBehind) {
+			f.noteLocks(file, nil)
+		}
+	}
+}
+
 // wantsKept answers an AskIfKept. A server that has died may not have been missed yet.
 func (g *gateway) wantsKept(m foldermsg.AskIfKept) foldermsg.StillKept {
+	for _, f := range g.folders {
+		if f.journal.name == m.Journal && f.journal.ledgers == m.Ledgers && len(f.servers) == 0 {
+			g.forgetGivenUp(f)
+		}
+	}
 	return foldermsg.StillKept{Wanted: slices.ContainsFunc(g.folders, func(f *folder) bool {
 		return f.journal.name == m.Journal && (len(f.absence.doubted)+len(f.absence.adrift) > 0 || len(f.servers) > 0 && f.journal.ledgers == m.Ledgers)
 	})}

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 
@@ -141,6 +142,33 @@ func TestALockInDoubtBarsNoMoreThanItMust(t *testing.T) {
 			}
 			c.attach(locks)
 			c.end()
+		})
+	}
+}
+
+func TestAKeeperIsWantedOnlyForAHolderOrItsChanges(t *testing.T) {
+	for _, writes := range []string{"", "/a/lock", "/b/f"} {
+		twoFolders(t, func(t *testing.T, c *liveChip, locks, data *fakeServer, lock caps.Ticket) {
+			file := c.must(2, c.path(cmp.Or(writes, "/b/f")).opening(abi.O_WRONLY)).(caps.Ticket)
+			c.rest()
+			g := gatewayPart.Of(c.Nodes[testGateway])
+			j := &g.find(locks.folder).journal
+			isWanted := func() bool { return g.wantsKept(foldermsg.AskIfKept{Journal: j.name, Ledgers: j.ledgers}).Wanted }
+			if writes != "" {
+				c.must(2, using(file, &caps.Write{Bytes: []byte("job!")}))
+			}
+			c.kill(locks)
+			c.kill(data)
+			if c.rest(); !isWanted() {
+				t.Error("the keeper ends while the job has its lock")
+			}
+			c.must(2, using(lock, &Flock{Type: abi.F_UNLCK}))
+			if c.rest(); isWanted() != (writes != "") {
+				t.Errorf("after an unlock and a write of %q, the keeper is wanted: %v", writes, isWanted())
+			}
+			c.attach(locks)
+			c.attach(data)
+			file.Drop(c.Nodes[2])
 		})
 	}
 }
