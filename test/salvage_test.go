@@ -450,6 +450,7 @@ func TestSalvageSaysThatALogEndsInDamage(t *testing.T) {
 	}
 	s.await("third")
 	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "fault", "kill", "2")) // or else `down` would save the kernels, and empty their logs
 	run(t, on(t, chip, "down"))
 	damage := func(instances string) {
 		for _, log := range must(filepath.Glob(chip.State + "/instances/" + instances + "/k0.log.*"))(t) {
