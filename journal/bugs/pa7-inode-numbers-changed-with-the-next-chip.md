@@ -8,6 +8,8 @@
 
 **Fix** The gateway gives the inode the host's number and device before it gives the name. The host can reuse a number that guests still see, after a lost server or a reboot, so the gateway keeps those from new files.
 
+A job with a seed keeps the chip's numbers for its files. With the host's, which are reused by chance, one seed gave different runs: `TestASeedFixesTheTimesOfTheHostsDirectoriesAndItsRoom` showed that.
+
 **Test** `TestAJobSeesTheHostsNumbersAndDevices`, `TestANewFileNeverHasTheNumberOfOneThatIsOpen`.
 
 **Cost** A round trip between kernels for each file that is made away from the gateway. On a crowded machine, 1,000 creates by `run --kernels 3` took a median of 0.93 s before and 1.16 s after on CPU 0, and 1.9 s and 2.4 s on the others. The three runs of each overlap, and other fixes are in the second binary too.

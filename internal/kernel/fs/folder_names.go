@@ -35,6 +35,8 @@ type nameChange struct {
 	noReplace bool
 	// ofDraft says that names[0] is a draft, and modeFollows that a Create's mode is not the file's: see folder_draft.go.
 	ofDraft, modeFollows bool
+	// keepsNumber says that a new file is not to take the host's.
+	keepsNumber bool
 
 	flush         node.Ask
 	flushDoomed   node.Ask
@@ -287,6 +289,9 @@ func (c *nameChange) tellMade(t *node.Task, g *gateway, name node.Name) {
 	if c.modeFollows {
 		c.made.Mode = 0
 	}
+	if c.keepsNumber {
+		c.made.Number = 0
+	}
 	if file.number, c.made.Volume = c.made.Number, c.volume; c.made.Mode != 0 {
 		file.mode = file.mode&^0o777 | c.made.Mode&0o777
 	}
@@ -359,9 +364,10 @@ func (r *addName) writeThrough(t *node.Task) error {
 	case r.From != nil:
 		r.host = &nameChange{op: foldermsg.Link, volume: v, names: [...]hostName{r.From.hostName(), r.At.hostName()}, entries: [2]Entry{r.Entry}}
 	case r.New:
-		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, masked: r.Masked, mtime: r.Mtime, flags: r.OpenFlags}
+		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, masked: r.Masked, mtime: r.Mtime, flags: r.OpenFlags, keepsNumber: r.Seeded}
 	default:
-		r.host = newFirstLink(t.Node, r.At, r.Entry)
+		link := newFirstLink(t.Node, r.At, r.Entry)
+		r.host, link.create.keepsNumber = link, r.Seeded
 	}
 	return r.host.step(t)
 }
@@ -416,10 +422,11 @@ func (m *move) onHost(moved, old Entry) *nameChange {
 
 // makeAtGateway makes any file of a live folder but a regular one, so that it is homed there. Its caller has checked that it may.
 type makeAtGateway struct {
-	At    Location
-	File  NewFile
-	Umask uint32
-	By    *cred.Credentials
+	At     Location
+	File   NewFile
+	Umask  uint32
+	By     *cred.Credentials
+	Seeded bool
 
 	path *Path
 }
@@ -431,7 +438,7 @@ type madeAtGateway struct {
 
 func (r *makeAtGateway) Serve(t *node.Task) (any, error) {
 	if r.path == nil {
-		r.path = &Path{caller: Caller{Context: Context{Umask: r.Umask}, Credentials: r.By}, dir: r.At.Dir, name: r.At.Name}
+		r.path = &Path{caller: Caller{Context: Context{Umask: r.Umask}, Credentials: r.By, Seeded: r.Seeded}, dir: r.At.Dir, name: r.At.Name}
 	}
 	old, err := r.path.makeHere(t, r.File, false)
 	return madeAtGateway{r.path.madeFile(), old}, err
@@ -442,7 +449,7 @@ func (p *Path) makeInFolder(t *node.Task, file NewFile) (Entry, error) {
 	if kind := file.Mode & abi.S_IFMT; kind == abi.S_IFCHR || kind == abi.S_IFBLK {
 		return p.takenOr(t, abi.EPERM)
 	}
-	request := &makeAtGateway{At: Location{p.dir, p.name}, File: file, Umask: p.caller.Umask, By: p.caller.Credentials}
+	request := &makeAtGateway{At: Location{p.dir, p.name}, File: file, Umask: p.caller.Umask, By: p.caller.Credentials, Seeded: p.caller.Seeded}
 	answer, err := node.Do[madeAtGateway](t, &p.ask, p.dir.Volume.Anchor, request)
 	p.made = answer.Made.Inode
 	return answer.Old, err

@@ -141,7 +141,7 @@ func (p *Path) takenOr(t *node.Task, refusal error) (Entry, error) {
 }
 
 func (p *Path) addName(t *node.Task, ask *node.Ask, e Entry) (Entry, error) {
-	answer, err := changePlace[added](t, ask, p.dir, p.name, func(at place) node.Request { return &addName{At: at, Entry: e} })
+	answer, err := changePlace[added](t, ask, p.dir, p.name, func(at place) node.Request { return &addName{At: at, Entry: e, Seeded: p.caller.Seeded} })
 	return answer.Old, err
 }
 

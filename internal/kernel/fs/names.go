@@ -38,6 +38,7 @@ type addName struct {
 	Mtime     int64
 	Enrol     *enrol
 	From      *place
+	Seeded    bool // the Caller's
 
 	claim    claim
 	host     hostPart

@@ -101,7 +101,7 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 			s.asking++
 		}
 		answer, err := changePlaceWith[added](t, &p.ask, p.caller.escort, p.dir, p.name, func(at place) node.Request {
-			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: p.group, Temporary: wantsGrant}
+			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: p.group, Temporary: wantsGrant, Seeded: p.caller.Seeded}
 			if v := at.Dir.Volume; v.Kind == Live {
 				in := s.inodes.Look(e.Inode)
 				add.OpenFlags, add.Mode, add.Mtime, add.Enrol = file.OpenFlags, in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))

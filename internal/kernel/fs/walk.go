@@ -29,7 +29,9 @@ type Caller struct {
 	Printer node.Name
 	// SeesSysroot is for the walks that look in the job's sysroot first, if it has one (hostroot.go).
 	SeesSysroot bool
-	escort      *caps.Escort // of an open: see escort.go
+	// Seeded says that its job has a seed. The files that it makes keep the chip's inode numbers, since no seed fixes which the host reuses.
+	Seeded bool
+	escort *caps.Escort // of an open: see escort.go
 }
 
 // A Guardian has a revoke of a capability interrupt its system call, and wait for that to end: see caps.Guards.

@@ -38,7 +38,7 @@ func (c *Call) Caller() (fs.Caller, error) {
 		return fs.Caller{}, err
 	}
 	c.noteWalk(&attributes.FS)
-	return fs.Caller{Context: attributes.FS, Files: c.Files(), PID: int32(c.Thread.Process.PID), TID: int32(c.Thread.TID), Credentials: c.Thread.Credentials, Guardian: c.Thread, Printer: c.Thread.Process.Job}, nil
+	return fs.Caller{Context: attributes.FS, Files: c.Files(), PID: int32(c.Thread.Process.PID), TID: int32(c.Thread.TID), Credentials: c.Thread.Credentials, Guardian: c.Thread, Printer: c.Thread.Process.Job, Seeded: c.Thread.Role != nil}, nil
 }
 
 // A pathArgument is read from guest memory once, and is then walked from step to step.
