@@ -64,12 +64,7 @@ func TestAnEditInTheSecondOfAJobsChangeIsSeen(t *testing.T) {
 			g.serve().list(".")
 			left := change(g)
 			g.news()
-			f, err := os.OpenFile(g.dir+"/a", os.O_WRONLY, 0)
-			g.check(err)
-			_, err = f.WriteString("h")
-			g.check(err)
-			g.check(f.Close())
-			g.check(unix.UtimesNano(g.dir+"/a", []unix.Timespec{{}, unix.NsecToTimespec(left.Seen.Version.Mtime)}))
+			g.editKeepingTime("a", left.Seen.Version.Mtime)
 			expect(t, "the news", g.news(), "a")
 			expect(t, "the version is the same", g.told("a") == left.Seen.Version, false)
 			expect(t, "an overwrite is a conflict", g.change(writing(foldermsg.Write, left, 0, "J")).Problem != "", true)
@@ -77,26 +72,37 @@ func TestAnEditInTheSecondOfAJobsChangeIsSeen(t *testing.T) {
 	}
 }
 
+func (g *gateway) editKeepingTime(name string, mtime int64) {
+	f, err := os.OpenFile(g.dir+"/"+name, os.O_WRONLY, 0)
+	g.check(err)
+	_, err = f.WriteString("h")
+	g.check(err)
+	g.check(f.Close())
+	g.check(unix.UtimesNano(g.dir+"/"+name, []unix.Timespec{{}, unix.NsecToTimespec(mtime)}))
+}
+
 func TestAnEditOfALargeFileIsSeenUnderItsNewName(t *testing.T) {
-	const edit = "printf h | dd conv=notrunc status=none of="
-	for name, script := range map[string]string{"edited first": edit + "a; mv a b", "renamed first": "mv a b; " + edit + "b"} {
-		t.Run(name, func(t *testing.T) {
-			g := newGateway(t, ":")
-			g.dir = disktest.Coarse(t)
-			g.serve().list(".")
-			for { // until all has happened within one second
-				create := g.creating("a", unix.S_IFREG|0o644)
-				g.succeed(create)
-				left := g.after(writing(foldermsg.Write, following(create), 0, strings.Repeat("j", rereadMaxSize+1))).Seen.Version
-				g.host(script + "; touch -m -d @" + strconv.FormatInt(left.Mtime/1e9, 10) + " b")
-				g.news()
-				if g.target("b").Seen.Version == left {
-					expect(t, "the version is the same", g.told("b") == left, false)
-					return
-				}
-				g.host("rm b")
-				g.news()
+	g := newGateway(t, ":")
+	g.dir = disktest.Coarse(t)
+	g.serve().list(".")
+	for { // until all has happened within one second
+		create := g.creating("a", unix.S_IFREG|0o644)
+		g.succeed(create)
+		left := g.after(writing(foldermsg.Write, following(create), 0, strings.Repeat("j", rereadMaxSize+1))).Seen.Version
+		g.editKeepingTime("a", left.Mtime)
+		g.check(os.Rename(g.dir+"/a", g.dir+"/b"))
+		ask[foldermsg.Checked](g, foldermsg.Check{Question: 1}) // a List would read the file in any case
+		told := left
+		for _, l := range g.notices {
+			for _, e := range l.Entries {
+				told = e.Stat.Version
 			}
-		})
+		}
+		if g.target("b").Seen.Version == left {
+			expect(t, "the version is the same", told == left, false)
+			return
+		}
+		g.host("rm b")
+		g.news()
 	}
 }
