@@ -30,10 +30,9 @@ type inherited struct {
 	handle
 	file  *regular
 	keeps caps.Ticket // that open, and on this kernel. It is zero if the job has opened it, and this has taken its place
-	// lockedBefore says that the description had asked for locks by then. The folder has those, and so its later ones too.
-	lockedBefore bool
-	host         HostDescription
-	locks        StreamLocks // of the description
+	host  HostDescription
+	locks StreamLocks // of the description
+	syncs int         // that are in progress
 }
 
 // Inherit returns a capability with these flags and this offset, for a host's description of a file that this kernel has just opened. It uses the
@@ -53,10 +52,21 @@ func Inherit(n *node.Node, file caps.Ticket, flags uint32, offset int64, host Ho
 	return root
 }
 
-// ShareWithHost is for a root description of which HostName has given a path, and whose offset the caller has. The host's has the same one.
+// ShareWithHost is for a root description of which HostName has given a path, that owns no lock, and whose offset the caller has. The host's has the same one.
 func ShareWithHost(d *caps.Description, host HostDescription) {
 	open := d.File().(*regular)
-	d.Wrap(&inherited{handle: handle{opened: open.opened}, file: open, host: host, lockedBefore: d.MayHaveLocks()})
+	d.Wrap(&inherited{handle: handle{opened: open.opened}, file: open, host: host})
+}
+
+// StopSharing undoes ShareWithHost, unless the host's description has been asked for a lock, or is being synced. The caller has the offset.
+func StopSharing(d *caps.Description, offset int64) bool {
+	f := d.File().(*inherited)
+	if f.locks.Used() || f.syncs > 0 {
+		return false
+	}
+	d.Wrap(f.file)
+	d.Offset = offset
+	return true
 }
 
 // HostDescriptionOf returns nil unless a description is a folder's file, and the host's own.
@@ -147,17 +157,27 @@ func (f *inherited) Map(t *node.Task, c *caps.Call) (vm.Source, error) { return 
 
 // Sync implements Syncer.
 func (f *inherited) Sync(t *node.Task, c *caps.Call) error {
-	call := inheritedCallOf(c)
-	if err := f.file.Sync(t, &call.file); err != nil {
-		return err
+	if _, begun := c.State.(*inheritedCall); !begun {
+		f.syncs++
 	}
-	return f.host.Sync(t, &call.host)
+	call := inheritedCallOf(c)
+	err := f.file.Sync(t, &call.file)
+	if err == nil {
+		err = f.host.Sync(t, &call.host)
+	}
+	if err != node.ErrWait {
+		f.syncs--
+	}
+	return err
 }
 
 // LockOutside implements LockedOutside.
 func (f *inherited) LockOutside(t *node.Task, c *caps.Call, l OutsideLock) (abi.Flock, error) {
 	return f.host.LockOutside(t, c, l)
 }
+
+// LocksOnlyRootOutside implements rootLockedOutside. The folder has all other locks.
+func (f *inherited) LocksOnlyRootOutside() {}
 
 // Locks is for lockable.
 func (f *inherited) Locks() *StreamLocks { return &f.locks }

@@ -49,21 +49,28 @@ func (o *opening) Serve(t *node.Task) (any, error) {
 type openingFIFO struct {
 	opening
 	Stat abi.Stat
+	pipe *inheritedPipe
 }
 
 func (o *openingFIFO) Serve(t *node.Task) (any, error) {
-	number, err := o.opening.Serve(t)
+	_, err := o.opening.Serve(t)
+	if o.call == nil {
+		return nil, err
+	} else if o.pipe == nil { // from now on, so that it misses no look
+		o.pipe = newInheritedPipe(o.call.job, o.call.request.Descriptor, o.Stat)
+	}
 	if err != nil {
+		if err != node.ErrWait {
+			o.pipe.forget()
+		}
 		return nil, err
 	}
-	j := o.call.job
-	j.inherited.fifos++
-	d := message.Descriptor{Number: number.(int), Path: o.File.Path, Flags: o.File.Flags, Pipe: &message.Pipe{Events: o.call.result.Events}}
-	return openHostsPipe(t.Node, j, d, o.Stat), nil
+	o.call.job.inherited.fifos++
+	return o.pipe.open(t.Node, o.File.Flags, o.File.Path), nil
 }
 
-func newFarDescription(job node.Name, number int) *hostDescription {
-	return &hostDescription{hostFlags: hostFlags{descriptor: number}, far: job}
+func newFarDescription(job node.Name, number int, shared caps.Cap) *hostDescription {
+	return &hostDescription{hostFlags: hostFlags{descriptor: number}, far: job, shared: shared}
 }
 
 func (d *hostDescription) callFromAfar(t *node.Task, c *caps.Call, request message.DescriptorCall) (*message.DescriptorResult, error) {
@@ -94,6 +101,9 @@ func (f *farCall) Serve(t *node.Task) (any, error) {
 		j := part.Of(t.Node).named[f.Job]
 		if j == nil {
 			return nil, abi.EIO
+		}
+		if f.Request.Kind == message.AloneCall && j.inherited.isStarting() {
+			return nil, abi.EBUSY
 		}
 		f.near = new(newHostDescription(j, f.Request.Descriptor))
 	}

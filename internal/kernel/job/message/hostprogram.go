@@ -11,6 +11,8 @@ type HostProgram struct {
 	// MostFileSize is math.MaxInt64 if there is no limit.
 	MostFileSize int64
 	Descriptors  []HostDescriptor
+	// ProcessGroup is that of its process in the job.
+	ProcessGroup int32
 }
 
 // A HostDescriptor is one that a HostProgram begins with.
@@ -19,6 +21,8 @@ type HostDescriptor struct {
 	Kind   HostDescriptorKind
 	Of     int
 	Open   *HostOpen // for OpensPath
+	// Locked says that a ReadsPipe stands for a description with a lock. Its CloseCall is answered only once it has no reader.
+	Locked bool
 }
 
 // A HostOpen has the client open a file that the job has open, or is opening. It makes none, and follows no link at the end of the path.
@@ -28,6 +32,8 @@ type HostOpen struct {
 	// Type, unless it is 0, is what the file must be. Offset is for a regular one.
 	Type   uint32
 	Offset int64
+	// Device and Inode say which file it must be, since another may have taken the name. They are zero for a FIFO that is being opened.
+	Device, Inode uint64
 }
 
 // HostDescriptorKind says what that is.
@@ -49,6 +55,8 @@ const (
 	PipeCapacity = 64 << 10
 	// MostHostDescriptor is the highest that a HostProgram is given.
 	MostHostDescriptor = 1023
+	// CallsPerLook is the number of calls that are about as dear as a look at every process of a busy host.
+	CallsPerLook = 128
 	// FirstOpened is above the number of any Descriptor. Those from there on are made by OpenCalls.
 	FirstOpened = 1 << 31
 )
