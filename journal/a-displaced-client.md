@@ -27,8 +27,8 @@ A pipe or a terminal is only looked for, since a write there may block for ever 
 A client that finds no other holder of its input says so, and its job then reads on as before. A shell that waits for it counts as a holder here, since it goes on to its next command.
 That look costs as much as 128 reads, so it is made a quarter of a second after the first. A client that is lost before that counts as having had a rival.
 
-**Left as it is.** With the same file, `attach` goes on "wherever the offset is", as the manual has always said. So a program that has read on from the shared offset while the job had no client has had the same lines, with status 0.
-To go on at the offset would change that promise, and could not tell that program's reads from the lost client's last, unanswered one.
+**Left as it is.** With the same file, `attach` goes on "wherever the offset is". To go on at the offset would change that promise, and could not tell another program's reads from the lost client's last, unanswered one.
+So the kernel keeps how far its clients may have taken the offset. If `attach` finds it further on, a job that reads the bytes in between gets 125. Nothing shows a program that has read less than that, or one whose description `attach` does not have. `spec/tenures` does not model this.
 
 ## Cost
 Seconds for the whole `exec`, in two runs in turn, on three kernels and four cores of a host with a load of 150. No cost shows in that noise.

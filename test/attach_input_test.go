@@ -33,8 +33,12 @@ func TestAttachGoesOnInTheSameFile(t *testing.T) {
 	write()
 	shared := open("input")
 	lose(shared, "exec", "--name", "j", "sh", "-c", program)
-	must(shared.Seek(1000, 1))(t) // as if the client had read more than it has sent
 	expect(t, "with a shared offset", attach(shared).ends(0), text)
+
+	shared = open("input")
+	lose(shared, "exec", "--name", "j", "sh", "-c", program)
+	expect(t, "what another program reads meanwhile", nextBytes(t, shared, 2), "3\n")
+	expect(t, "with an offset that has moved on", attach(shared).ends(125, "another program may have read"), text)
 
 	lose(open("input"), "exec", "--name", "j", "sh", "-c", program)
 	onHost(t, dir, "echo more >>input")

@@ -59,6 +59,7 @@ func TestInputThatALostClientHadSentAheadGoesToOneReader(t *testing.T) {
 		expect(t, "what the host has", nextBytes(t, input, 2), "2\n")
 		run(t, on(t, chip, "exec", "sh", "-c", "touch /tmp/go; until rm /tmp/read 2>/dev/null; do sleep 0.02; done"))
 		expect(t, "what the job has with no client", run(t, on(t, chip, "logs", "j")), "1\n")
+		waitUntil(t, "the job to say what it waits for", func() bool { return jobsOf(t, chip)[0].WaitsFor == "client" })
 	}
 	for _, input := range sharedInputs(t, counted(4)) {
 		overtake(input)
@@ -76,7 +77,8 @@ func TestAJobKeepsTheInputOfWhichItsClientWasTheSoleReader(t *testing.T) {
 	chip := up(t, 3)
 	waitUntil(t, "a client that has lived long enough", func() bool {
 		pipe := pipeOf(t, counted(4))
-		first := begin(t, reading(pipe, on(t, chip, "exec", "--name", "j", "sh", "-c", "head -c 2; sleep 1; echo ready >&2; "+awaitGo+"; cat")))
+		first := begin(t, reading(pipe, on(t, chip, "exec", "--name", "j", "sh", "-c", "head -c 2; sleep 0.5; echo held >&2; sleep 2; echo ready >&2; "+awaitGo+"; cat")))
+		first.awaitSaid("held") // through the client's first look
 		pipe.Close()
 		first.awaitSaid("ready")
 		first.kill()
@@ -88,9 +90,20 @@ func TestAJobKeepsTheInputOfWhichItsClientWasTheSoleReader(t *testing.T) {
 	})
 }
 
+func TestTimeoutIsNoReaderOfItsCommandsInput(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	script := "export ROOKERY_STATE=" + chip.State + " R=" + chip.Binary.Path + `; mkfifo ready
+		seq 4 | timeout 600 sh -c 'echo $$ >pid; exec "$@"' sh $R exec --name j sh -c 'head -c 2; sleep 1; echo >&2; ` + awaitGo + `; cat' >/dev/null 2>ready &
+		read x <ready; kill -9 $(cat pid); wait; $R exec touch /tmp/go; $R attach j </dev/null 2>/dev/null && echo whole || :`
+	waitUntil(t, "a client that has lived long enough", func() bool { return onHost(t, t.TempDir(), script) == counted(4)+"whole\n" })
+}
+
 func TestAJobTakesFromAFileOfProcOnlyWhatItReads(t *testing.T) {
 	t.Parallel()
-	likeTheHost(t, up(t, 3), `{ $job dd bs=5 count=2 status=none; echo; $job dd bs=3 count=1 status=none; echo; cat; } </proc/filesystems`)
+	chip := up(t, 3)
+	likeTheHost(t, chip, `$job bash -c 'read a; echo $a' </proc/sys/kernel/pid_max`)
+	likeTheHost(t, chip, `{ $job dd bs=5 count=2 status=none; echo; $job dd bs=3 count=1 status=none; echo; cat; } </proc/filesystems`)
 }
 
 // Another machine's checkout at the same path looks just so to the client.

@@ -48,6 +48,15 @@ func awaitJob(t *testing.T, chip *rig.Chip, state string) string {
 	return jobs[0].ID.String()
 }
 
+// awaitLostLink is for a job that reads its stdin. That is blocked if bytes had been sent ahead, and otherwise waits for input.
+func awaitLostLink(t *testing.T, chip *rig.Chip) {
+	t.Helper()
+	waitUntil(t, "one job that has no client, and runs or waits for one", func() bool {
+		jobs := jobsOf(t, chip)
+		return len(jobs) == 1 && !jobs[0].Attached && (jobs[0].State == "running" || jobs[0].State == "blocked" && jobs[0].WaitsFor == "client")
+	})
+}
+
 func awaitNoJobs(t *testing.T, chip *rig.Chip) {
 	t.Helper()
 	if !eventually(func() bool { return len(jobsOf(t, chip)) == 0 }) {
@@ -265,10 +274,10 @@ func TestAClientResumesWithNoGapAndNoRepeat(t *testing.T) {
 	cmd := on(t, chip, "exec", "--via", "4", "--dir", dir, "tee", "copy")
 	cmd.Stdin = strings.NewReader(string(input))
 	s := begin(t, cmd)
-	awaitJob(t, chip, "running")
+	awaitLostLink(t, chip)
 	tap.mendFor(4 << 20)
 	eventually(func() bool { return len(s.stdout.String()) > 3<<20 })
-	awaitJob(t, chip, "running")
+	awaitLostLink(t, chip)
 	tap.mendFor(1 << 30)
 	expect(t, "the output", s.ends(0)+s.stderr.String(), string(input))
 	expect(t, "the file", string(must(os.ReadFile(dir+"/copy"))(t)), string(input))

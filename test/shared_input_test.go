@@ -194,7 +194,7 @@ func TestTheOffsetOfStdinIsRightAfterALostLink(t *testing.T) {
 	tap, file := newTap(t, chip.State+"/sockets/4"), sharedInputs(t, text)["a file"]
 	tap.mendFor(2 << 20)
 	s := begin(t, reading(file, on(t, chip, "exec", "--via", "4", "dd", "bs=100000", "count=50", "status=none")))
-	awaitJob(t, chip, "running")
+	awaitLostLink(t, chip)
 	tap.mendFor(1 << 30)
 	expect(t, "what the job read", s.ends(0), text[:5000000])
 	expect(t, "what it left", nextBytes(t, file, 1<<30), text[5000000:])

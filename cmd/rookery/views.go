@@ -45,7 +45,7 @@ func logsCommand() *cobra.Command {
 			say("the job has written all that the chip keeps, and waits for `rookery attach`")
 			return
 		}
-		say("the job must look at the file that is its stdin, or sync or lock a stream, and waits for `rookery attach`")
+		say("the job must look at the file that is its stdin, read input that is still the host's, or sync or lock a stream, and waits for `rookery attach`")
 	}
 	// Off, as in Docker, because the command then lasts as long as the job. It gains no speed. See journal/views.md.
 	cmd.Flags().BoolVarP(&log.Follow, "follow", "f", false, "go on until the job has ended")

@@ -6,7 +6,7 @@
 
 **Cause.** Such an input was neither looked into nor read by position, and was still sent as far as there was credit. So was `/dev/kmsg`.
 
-**Fix.** Every such input is read once for each read of the job's, but for the five devices that lose nothing.
+**Fix.** Every such input is read once for each read of the job's, but for the five devices that lose nothing. Those that can seek are now [read ahead and given back](of4-stdin-from-proc-was-cut-short.md).
 
 **Test.** `TestAJobTakesFromAFileOfProcOnlyWhatItReads`.
 

@@ -68,7 +68,7 @@ func describeInput(r io.Reader) message.Source {
 		return message.Source{Some: device != nullDevice && !term.IsTerminal(int(f.Fd())), Typed: !isInexhaustible(device)}
 	case !info.Mode().IsRegular(), info.Size() == 0 && isOfProc(f):
 		pipe := pipeID(f)
-		return message.Source{Some: true, Pipe: pipe, Typed: pipe == message.PipeID{}}
+		return message.Source{Some: true, Pipe: pipe, Typed: pipe == message.PipeID{} && !canGiveBack(f)}
 	}
 	offset, _ := f.Seek(0, io.SeekCurrent)
 	return message.Source{Some: info.Size() > offset, Regular: true, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset, File: fileID(f, info)}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,6 +26,7 @@ type solitude struct {
 	calls          int
 	looking, alone atomic.Bool
 	lookedForHeirs sync.Once
+	sole           atomic.Bool // see message.SoleReader
 }
 
 // firstLook is the number of calls that are about as dear as a look at every process of a busy host.
@@ -42,16 +44,25 @@ func (s *solitude) afterCall() (alone bool) {
 }
 
 // lookForHeirs tells the kernel if nobody could read the input even after this process has ended, as the shell that waits for it can.
-// A job that is over soon is spared that look.
+// A job that is over soon is spared that look. It is repeated ever more seldom, since a holder may leave.
 func (in *input) lookForHeirs(ctx context.Context) {
 	const soon = 250 * time.Millisecond
-	in.solitude.lookedForHeirs.Do(func() {
+	s := &in.solitude
+	s.lookedForHeirs.Do(func() {
 		go func() {
-			if wait.Sleep(ctx, soon) && readsAlone(in.solitude.fd, func(*hostProcess, int) bool { return false }) {
-				in.tell(ctx, message.SoleReader{})
+			for pause := soon; !s.sole.Load() && wait.Sleep(ctx, pause); pause *= 2 {
+				s.sole.Store(readsAlone(s.fd, func(p *hostProcess, _ int) bool { return p.isWrapper() }))
+				in.tellIfSole(ctx)
 			}
 		}()
 	})
+}
+
+// tellIfSole is also for each new link, since the last may have lost that.
+func (in *input) tellIfSole(ctx context.Context) {
+	if in.solitude.sole.Load() {
+		in.tell(ctx, message.SoleReader{})
+	}
 }
 
 // A hostProcess is what /proc says of one.
@@ -107,7 +118,12 @@ func readsAlone(fd int, hasExcuse func(p *hostProcess, pid int) bool) bool {
 func (p *hostProcess) onlyWaits(pid int) bool {
 	const ofAnyShell = 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGCHLD-1)
 	place, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", pid))
-	return p.name == "timeout" || p.threads == 1 && p.caught&^ofAnyShell == 0 && string(place) == "do_wait"
+	return p.isWrapper() || p.threads == 1 && p.caught&^ofAnyShell == 0 && string(place) == "do_wait"
+}
+
+// isWrapper reports whether a process runs one command, never reads its stdin, and ends with that command.
+func (p *hostProcess) isWrapper() bool {
+	return slices.Contains([]string{"timeout", "time", "flock", "setsid", "unshare", "nsenter"}, p.name)
 }
 
 // surveyProcesses goes on until it finds no new process, since one may pass a descriptor to a child and close its own. It returns nil if that takes too long.

@@ -73,8 +73,9 @@ type session struct {
 
 	input       *input
 	onInput     right
-	inputFile   *inputFile // or nil
-	inputPipe   *inputPipe // or nil
+	inputFile   *inputFile     // or nil
+	inputPipe   *inputPipe     // or nil
+	seekable    *seekableInput // or nil
 	outputs     [message.Streams]*output
 	flags       [message.Streams]sharedFlags
 	broken      chan struct{} // is nudged when an output fails, if that ends the session
@@ -402,7 +403,7 @@ func (s *session) close(ctx context.Context, err error) error {
 		if seam := s.input.seam(); seam != "" {
 			s.note("%s", seam)
 		}
-		return cmp.Or(s.input.failure(), s.inputPipe.failure(), s.inputFile.failure(), errOver)
+		return cmp.Or(s.input.failure(), s.inputPipe.failure(), s.inputFile.failure(), s.seekable.failure(), errOver)
 	}
 	return errOver
 }
@@ -586,6 +587,7 @@ func (s *session) exit(ctx context.Context, m message.Exited) {
 	}
 	s.end = new(m)
 	s.inputPipe.finish(m.Input)
+	s.onInput.use(func() { s.seekable.finish(m.Input) })
 	s.moveOffset(ctx, message.MoveOffset{Own: m.Input}) // now, since the copying of its files may fail
 	if m.Signal == int(syscall.SIGKILL) && s.killedFor != 0 {
 		m.Signal = int(s.killedFor)

@@ -120,6 +120,12 @@ func (s *session) startInput(ctx context.Context, greeting *message.Attached, sa
 			}
 		}
 		go s.inputPipe.run(ctx)
+	case canGiveBack(s.job.Stdin):
+		s.seekable = &seekableInput{file: s.job.Stdin.(*os.File)}
+		if greeting != nil {
+			s.seekable.earlier, s.seekable.sent = greeting.Lookahead.End, greeting.Lookahead.End
+		}
+		go s.input.run(ctx, s.seekable, false)
 	default:
 		s.input.typed = source.Typed && s.start.Terminal == nil
 		go s.input.run(ctx, s.job.Stdin, false)
@@ -133,6 +139,7 @@ func (s *session) resumeInput(ctx context.Context, m message.Attached) {
 	} else {
 		s.input.resume(ctx, m.Input)
 	}
+	s.input.tellIfSole(ctx)
 }
 
 // inOrder reports whether this client must keep the order between stdout and stderr. One that starts a job has the kernel join them, if that will do.

@@ -1,6 +1,8 @@
 package job
 
 import (
+	"math"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -25,6 +27,8 @@ type hostOffset struct {
 	own, told int64
 	inDoubt   bool
 	others    int64 // as in message.OffsetMoved
+	// reach is the furthest, in the job's input, that its clients may have left the offset since the last answer.
+	reach int64
 	// call is the one that has asked the client, until it has ended. Meanwhile own is behind the host, and is not told.
 	call    *offsetCall
 	serial  uint64
@@ -33,6 +37,14 @@ type hostOffset struct {
 
 // begin is for a new client.
 func (o *hostOffset) begin(shared bool) { o.shared, o.own, o.others = shared, o.own+o.others, 0 }
+
+// reachOf is the furthest that a call may take the offset.
+func (o *hostOffset) reachOf(call message.DescriptorCall) int64 {
+	if call.Kind == message.ReadCall || call.Whence == abi.SEEK_CUR && call.Size <= 0 {
+		return o.own + o.others + min(max(call.Size, 0), message.PieceSize)
+	}
+	return math.MaxInt64
+}
 
 // moveOffset follows a move by the job.
 func (in *input) moveOffset(n *node.Node, by int64) {
@@ -50,7 +62,7 @@ func (in *input) tellOffset(n *node.Node) bool {
 	if !o.shared || in.client == 0 || o.call != nil || o.own == o.told && !o.inDoubt {
 		return false
 	}
-	o.told, o.inDoubt = o.own, false
+	o.told, o.inDoubt, o.reach = o.own, false, max(o.reach, o.own+o.others)
 	n.TellClient(in.client, message.MoveOffset{Own: o.own})
 	return true
 }
@@ -120,7 +132,7 @@ func (f *followedInput) callHost(t *node.Task, c *caps.Call, request message.Des
 	}
 	if o.call != call {
 		o.call, o.serial, o.inDoubt = call, o.serial+1, true
-		request.Serial = o.serial
+		request.Serial, o.reach = o.serial, max(o.reach, o.reachOf(request))
 		n.TellClient(f.in.client, message.MoveOffset{Own: o.own, Call: &request})
 	}
 	return call, f.wait(t)
@@ -138,6 +150,7 @@ func (f *inputFile) offsetAnswered(n *node.Node, m message.OffsetMoved) {
 	if m.Errno == 0 {
 		f.in.pace.contended = f.in.pace.contended || m.Others != o.others
 		o.others, o.told, o.inDoubt = m.Others, m.Offset+int64(m.Count)-f.source.Offset-m.Others, false
+		o.reach = o.told + o.others
 	}
 	o.call.decided, o.call.answer = true, &m
 	f.in.pace.answered(n, m.Alone)

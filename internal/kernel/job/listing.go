@@ -132,7 +132,7 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 	case fs.AwaitsFolder(n, j.folders):
 		d.State, d.WaitsFor = message.Blocked, message.ForFolder
 	case j.isBlocked(n):
-		d.State = message.Blocked
+		d.State, d.WaitsFor = message.Blocked, message.ForClient
 	}
 	d.Seconds = float64(until-j.startTime) / float64(node.Second)
 	return d

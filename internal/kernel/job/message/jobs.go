@@ -179,8 +179,9 @@ type Holder struct {
 const (
 	ForCores  = "cores"
 	ForMemory = "memory"
-	// ForFolder is for one that is Blocked.
+	// These are for one that is Blocked.
 	ForFolder = "folder"
+	ForClient = "client"
 )
 
 // The states of a Job.
@@ -210,7 +211,7 @@ type Job struct {
 	Dir      string   `json:"dir"`
 	Args     []string `json:"args"`
 	Priority int      `json:"priority,omitempty"`
-	// WaitsFor and Place are those of its Waiter, if it is Queued.
+	// WaitsFor and Place are those of its Waiter, if it is Queued. One that is Blocked has WaitsFor too.
 	WaitsFor string `json:"waits_for,omitempty"`
 	Place    int    `json:"place,omitempty"`
 	// Unsettled says that its processes have ended, and that its folders have yet to confirm its changes. It has no Status until then.

@@ -85,7 +85,7 @@ type Source struct {
 	File                FileID
 	// Pipe is set if the client sends it ahead without consuming it.
 	Pipe PipeID
-	// Typed says that it is a terminal, another device, a file of /proc or a socket of messages, which cannot be looked into.
+	// Typed says that it is a terminal, another device of characters, /proc/kmsg or a socket of messages, which cannot be looked into.
 	// Unless it is the job's own terminal, each Credit is then good for one read.
 	Typed bool
 }
