@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"rookery/internal/harness/need"
@@ -60,11 +61,12 @@ func TestTwoFilesWithOneNumberAreNeverTakenForOne(t *testing.T) {
 		$job sh -c 'cat a/file; echo x >>b/file' || echo $?; cat both/*/file`).ends(0, "one inode number"), "a\na\na\n125\na\nb\n")
 }
 
+const onExFAT = `truncate -s 16M disk; mkfs.exfat disk >&2; loop=$(losetup -f --show disk); mount.exfat-fuse $loop p >&2; losetup -d $loop; `
+
 func TestAFolderThatIgnoresCaseDoesSoForAJob(t *testing.T) {
 	t.Parallel()
 	need.Programs(t, "mkfs.exfat", "mount.exfat-fuse")
-	expect(t, "the output", onFUSE(t, `truncate -s 16M disk; mkfs.exfat disk >&2; loop=$(losetup -f --show disk); mount.exfat-fuse $loop p >&2; losetup -d $loop
-		mkdir p/Dir p/Empty; echo mine >p/Config.h; echo >p/Dir/Gone
+	expect(t, "the output", onFUSE(t, onExFAT+`mkdir p/Dir p/Empty; echo mine >p/Config.h; echo >p/Dir/Gone
 		$job sh -ec 'test ! -e other; cat config.h; echo more >>CONFIG.H; rm dir/gone; test ! -e Dir/Gone; mkdir New; echo 1 >new/a; echo 2 >>NEW/A
 			echo 3 >empty/b; cat empty/B; mv EMPTY/B dir/C; mkdir dir 2>/dev/null || find . | LC_ALL=C sort | xargs'
 		cat p/Config.h p/New/a`).ends(0), "mine\n3\n. ./Config.h ./Dir ./Dir/C ./Empty ./New ./New/a\nmine\nmore\n1\n2\n")
@@ -73,4 +75,28 @@ func TestAFolderThatIgnoresCaseDoesSoForAJob(t *testing.T) {
 func TestAJobSeesNoLedgers(t *testing.T) {
 	t.Parallel()
 	expect(t, "the names", inMountNamespace(t, `mkdir "a job"/rookery-ledgers-{7,notes}; job '! mkdir rookery-ledgers-8 && ls' 2>/dev/null`), "rookery-ledgers-notes\n")
+}
+
+func TestLinksOnFUSEAreNoTwins(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "bindfs")
+	expect(t, "the output", onFUSE(t, `mkdir disk; echo old >disk/lib.1; ln -s lib.1 disk/lib; bindfs --no-allow-other --resolve-symlinks disk p
+		$job sh -ec 'cat lib lib.1; for i in 1 2 3; do echo $i >new; ln new o$i; rm new; sleep 0.1; done; cat o*'`).ends(0), "old\nold\n1\n2\n3\n")
+}
+
+func TestTheHostDecidesWhichSpellingsAreOneName(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "mkfs.exfat", "mount.exfat-fuse")
+	const micro, mu = "\u00b5", "\u03bc"
+	expect(t, "the output", onFUSE(t, onExFAT+`$job sh -ec 'echo first >A; cat a; echo 1 >`+micro+`; echo 2 >`+mu+`; echo 3 >É; echo 4 >>é; echo 5 >Readme
+			perl -e "rename(q(Readme), q(README)) or die"; mkdir Dir; perl -e "rename(q(dir), q(DIR)) or die"; echo 6 >dir/f; LC_ALL=C ls | xargs'
+		cd p; LC_ALL=C ls | xargs; cat `+micro+` `+mu+` É README DIR/f`).ends(0),
+		"first\n"+strings.Repeat("A DIR README "+micro+" É "+mu+"\n", 2)+"1\n2\n3\n4\n5\n6\n")
+}
+
+func TestANewFIFONeverHasTheNumberOfAnOpenOne(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "mkfs.ext4")
+	expect(t, "the output", onFUSE(t, `truncate -s 16M disk; mkfs.ext4 -q disk; mount -o loop disk p
+		$job perl -e 'for (1..10) { system "mkfifo", "f"; open F, "+<", "f" or die; unlink "f"; system "mkfifo", "f"; print "same" if (stat F)[1] == (stat "f")[1]; unlink "f" }'`).ends(0), "")
 }

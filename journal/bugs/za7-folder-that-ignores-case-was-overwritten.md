@@ -12,4 +12,4 @@
 
 **Cost** Three `statx` calls for each directory. In one that folds, each absent name costs a message to the gateway and a pass over the names.
 
-**Left** The chip folds by simple Unicode rules. Where the host equates more, as by normalisation, a lookup gives `ENOENT` and a create `EIO`. A rename that changes only the case does nothing, as on ext4 and vfat.
+**Left** The chip folds by simple Unicode rules. Where the host equates more, as by normalisation, a lookup gives `ENOENT` and a create `EIO`.

@@ -36,18 +36,23 @@ func (c *Chip) NoteKey(path string) error {
 	return nil
 }
 
-// notedKeys leaves out the paths that have no key any more. Their notes stay, since a disk may be away.
+// notedKeys has the paths that have no key any more too. Their notes stay, since a disk may be away.
 func (c *Chip) notedKeys() (paths []string) {
 	notes, _ := os.ReadDir(c.keyNotes()) // there may be none
 	for _, note := range notes {
-		path, _ := os.Readlink(filepath.Join(c.keyNotes(), note.Name()))
-		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-			continue
-		} else if key, _ := hostfile.ReadFileWithin(path, maxKeyFile); isKey(key) {
+		if path, err := os.Readlink(filepath.Join(c.keyNotes(), note.Name())); err == nil {
 			paths = append(paths, path)
 		}
 	}
 	return paths
+}
+
+func (ownFolders) IsKey(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	key, _ := hostfile.ReadFileWithin(path, maxKeyFile) // what this user cannot read, no job can
+	return isKey(key)
 }
 
 func (c *Chip) keysChangedSince(when time.Time) bool {

@@ -50,9 +50,7 @@ func (c *Chip) FolderLimits() (limits folder.Limits) {
 	if c.KeyFile != "" {
 		limits.Hide(c.KeyFile)
 	}
-	for _, key := range c.notedKeys() {
-		limits.Hide(key)
-	}
+	limits.HideKeys(c.notedKeys(), ownFolders{})
 	return limits
 }
 

@@ -138,6 +138,8 @@ type listWait struct {
 	lister *lister
 	asked  []hostName // see stepFor
 	check  *question  // see awaitPresent
+	// spellings are those that the host has been asked about.
+	spellings []spellingProbe
 }
 
 // step returns nil if the directory's names may be used in this step. Its doubts count unless ignoresDoubts is set, which a task
@@ -201,8 +203,9 @@ func (c *claim) awaitNames(t *node.Task, names ...*place) error {
 	for i := 0; i < len(names) && c.slot == nil; i++ {
 		if err := c.names.stepFor(t, *names[i]); err != nil {
 			return err
+		} else if err := c.names.respell(t, names[i]); err != nil {
+			return err
 		}
-		names[i].respell(t.Node)
 	}
 	return nil
 }

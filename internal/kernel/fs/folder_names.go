@@ -292,6 +292,9 @@ func (c *nameChange) tellMade(t *node.Task, g *gateway, name node.Name) {
 	if c.keepsNumber {
 		c.made.Number = 0
 	}
+	if file.mode&abi.S_IFMT == abi.S_IFSOCK { // what is bound to it does not keep its inode, so the host's number could come again too soon
+		c.made.Number = 0
+	}
 	if file.number, c.made.Volume = c.made.Number, c.volume; c.made.Mode != 0 {
 		file.mode = file.mode&^0o777 | c.made.Mode&0o777
 	}
@@ -333,13 +336,14 @@ func (c *nameChange) unlink(t *node.Task, g *gateway, name node.Name, at hostNam
 	}
 	nameless := g.dropName(name, at)
 	file.sharing.removal = changeRef{c.volume.Number, c.number}
-	if f := g.folder(c.volume.Number); nameless && file.links == 0 && f.held[name] > 0 {
+	lingers := isOpenFIFO(t.Node, name, file)
+	if f := g.folder(c.volume.Number); nameless && file.links == 0 && (f.held[name] > 0 || lingers) {
 		g.noteStray(f, name, file)
 	}
 	switch file.removed = nameless && file.links == 0 && file.directory == nil; {
 	case nameless && file.directory != nil:
 		g.release(t.Node, name)
-	case file.removed && !g.isShared(name):
+	case file.removed && !g.isShared(name) && !lingers:
 		if f := g.folder(c.volume.Number); f.held[name] > 0 {
 			g.sever(f, name)
 		}

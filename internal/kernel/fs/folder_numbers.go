@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
@@ -55,4 +56,10 @@ func (g *gateway) reidentify(f *folder, name node.Name, file *hostFile, id folde
 		g.noteStray(f, name, file)
 	}
 	g.identify(name, file, id)
+}
+
+// isOpenFIFO is for a file that a guest removes. No server need have been told so, so its record stays until it is closed.
+func isOpenFIFO(n *node.Node, name node.Name, file *hostFile) bool {
+	in := part.Of(n).inodes.Look(name)
+	return file.mode&abi.S_IFMT == abi.S_IFIFO && in != nil && in.isOpen()
 }

@@ -48,7 +48,7 @@ type hostFile struct {
 	pack        foldermsg.Pack
 	mode, links uint32
 	target      string
-	// number is its st_ino, or 0 if the host has yet to make it.
+	// number is its st_ino, or 0 if the host has yet to make it, or it is a guest's socket.
 	number uint64
 	// listed says that the chip has it from a listing, and not from a guest.
 	listed bool

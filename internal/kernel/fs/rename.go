@@ -250,7 +250,12 @@ func (r *moveFrom) Serve(t *node.Task) (any, error) {
 
 func (r *moveFrom) step(t *node.Task) (renamed, error) {
 	c, m := &r.claim, &r.Move
-	if err := m.claimFrom(t, c); err != nil {
+	given := m.To.Name
+	err := m.claimFrom(t, c)
+	if m.compare() == 0 && !m.exchange() { // where case is ignored, the rename may be for the spelling
+		m.To.Name = given
+	}
+	if err != nil {
 		return renamed{}, err
 	}
 	moved := c.slot.entry

@@ -64,7 +64,7 @@ func (s *server) change(ctx context.Context, c foldermsg.Change) error {
 		}
 		result = a.result
 	}
-	s.applied, result.Mirrored = c.Number, c.Awaited && s.isMirrored(c)
+	s.applied, result.Mirrored = c.Number, c.Awaited && (s.revealsFolding(c) || s.isMirrored(c))
 	if s.sendLater(result); !c.Awaited && result.Problem == "" && !result.Rivalled {
 		return nil
 	}

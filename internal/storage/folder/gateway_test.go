@@ -81,6 +81,7 @@ func (testContents) CutHold() func()       { return func() {} }
 type markedFolders struct{}
 
 func (markedFolders) IsOwn(dir string) bool            { return unix.Access(dir+"/.own", 0) == nil }
+func (markedFolders) IsKey(string) bool                { return true }
 func (markedFolders) ForgedByName(_, name string) bool { return name == ".own" }
 func (markedFolders) IsTrustedName(name string) bool   { return name == "trusted" }
 func (markedFolders) ForgedByFile(_, file string) bool {

@@ -28,6 +28,8 @@ type OwnFolders interface {
 	IsTrustedName(name string) bool
 	// ForgedByFile reports whether the file at a path would do so under that name.
 	ForgedByFile(name, file string) bool
+	// IsKey reports whether there is a key at a path.
+	IsKey(path string) bool
 }
 
 // A dirID has the time of birth too, since limits outlast those of other chips, and a job's own may then get the same inode.
@@ -52,11 +54,13 @@ type Limits struct {
 	Fixed []Name
 	// Private directories lead to something of Rookery's own. A job cannot let other users write them, nor shut their owner out.
 	Private []dirID
+	// FarKeys are hidden once a server meets their file systems: see far_keys.go.
+	FarKeys []FarKey
 }
 
 // Add adds others.
 func (l *Limits) Add(more Limits) {
-	*l = Limits{slices.Concat(l.Hidden, more.Hidden), slices.Concat(l.Fixed, more.Fixed), slices.Concat(l.Private, more.Private)}
+	*l = Limits{slices.Concat(l.Hidden, more.Hidden), slices.Concat(l.Fixed, more.Fixed), slices.Concat(l.Private, more.Private), slices.Concat(l.FarKeys, more.FarKeys)}
 }
 
 // Packed is the form in which they go by way of the chip.
@@ -121,10 +125,12 @@ type guard struct {
 	private       map[dirID]bool
 	// plain has the versions in which directories were found not to be Rookery's own. Every step of every path asks that.
 	plain map[foldermsg.FileID]foldermsg.Version
+	// farKeys has the paths that are yet to be looked at, by device.
+	farKeys map[uint64][]string
 }
 
 func newGuard(own OwnFolders) *guard {
-	return &guard{own, map[dirID][]string{}, map[dirID][]string{}, map[dirID]bool{}, map[foldermsg.FileID]foldermsg.Version{}}
+	return &guard{own, map[dirID][]string{}, map[dirID][]string{}, map[dirID]bool{}, map[foldermsg.FileID]foldermsg.Version{}, map[uint64][]string{}}
 }
 
 func (g *guard) add(l Limits) {
@@ -139,6 +145,11 @@ func (g *guard) add(l Limits) {
 	addNames(g.fixed, l.Fixed)
 	for _, dir := range l.Private {
 		g.private[dir] = true
+	}
+	for _, key := range l.FarKeys {
+		if !slices.Contains(g.farKeys[key.Device], key.Path) {
+			g.farKeys[key.Device] = append(g.farKeys[key.Device], key.Path)
+		}
 	}
 }
 
@@ -155,7 +166,7 @@ func isAmong(names []string, d file, name string, st status) bool {
 
 // hides reports whether what is at a name is kept from every job.
 func (g *guard) hides(d file, name string, st status) bool {
-	if isAmong(g.hidden[d.dirID()], d, name, st) {
+	if g.meet(st); isAmong(g.hidden[d.dirID()], d, name, st) {
 		return true
 	} else if version, known := g.plain[st.id]; !st.isDir() || known && version == st.version {
 		return false
@@ -211,7 +222,7 @@ func (g *guard) checkNew(d file, name string) error {
 
 // checkMode fails if a directory must not have a mode.
 func (g *guard) checkMode(st status, mode uint32) error {
-	if g.private[st.dirID()] && foldermsg.Exposes(st.mode, mode) {
+	if g.meet(st); g.private[st.dirID()] && foldermsg.Exposes(st.mode, mode) {
 		return errExposed
 	}
 	return nil

@@ -201,10 +201,9 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 	names = slices.Compact(names)
 	listed := names
 	if l.Folds = s.learnCase(d, dir, names); l.Folds && !everyName {
-		if listed, err = readNames(dir); err != nil {
+		if names, listed, err = spellAsListed(d, dir, names); err != nil {
 			return l, err
 		}
-		slices.Sort(listed)
 	}
 	for _, name := range names {
 		entry, changed, err := foldermsg.Entry{}, false, error(unix.ENOENT)

@@ -36,6 +36,10 @@ func (a *attempt) changeNames() error {
 		return err
 	}
 	defer from.close()
+	if a.changesOnlyCase(from) {
+		a.intent.Found = a.stateOf(from.found)
+		return a.changeCase(from)
+	}
 	var to place
 	if a.Op != foldermsg.Create && a.Op != foldermsg.Remove {
 		to, err = a.reach(a.To, a.To.Handle != 0)
@@ -265,6 +269,9 @@ func (a *attempt) create(p place) error {
 	} else if f.isDir() {
 		d := a.track(f, p.path)
 		d.told, d.whole, d.own, a.inUse[d.id] = map[string]summary{}, true, a.summarize(now), d
+		if above := a.dirs[a.chipID(p.dir.status)]; above != nil && above.casing == foldedCase { // as the chip presumes
+			d.casing = foldedCase
+		}
 		a.watcher.suspect(event{dir: d.id}) // for what the host has put there before the watch
 	}
 	return nil

@@ -502,6 +502,8 @@ func (s *server) serve(ctx context.Context, request any) error {
 	case foldermsg.Probe:
 		if m.Parts {
 			return s.part(ctx, m)
+		} else if m.Spellings[0] != "" {
+			return s.send(ctx, foldermsg.Probed{Question: m.Question, Errno: errnoOf(s.compareSpellings(m))})
 		}
 		return s.probe(ctx, m)
 	case foldermsg.Locate:

@@ -47,11 +47,27 @@ func (s *server) isTwinAt(p place, otherPath string) bool {
 	defer other.close()
 	first, second := other.found, p.found
 	areLinks := !second.isDir() && second.links > 1 && first.mode == second.mode && first.links == second.links && first.version.Mtime == second.version.Mtime
-	if first.id != second.id || first.mount != second.mount || areLinks {
+	if first.id != second.id || first.mount != second.mount || areLinks || s.areAlike(other, p) {
 		return false
 	} else if other.dir.id == p.dir.id && strings.EqualFold(other.name, p.name) { // the host has changed the case of its name
 		return false
 	}
 	again, err := s.systems.stat(p.dir.fd, p.name)
-	return err == nil && again.id == second.id && (second.isDir() || again.version == second.version)
+	return err == nil && again.id == second.id && (second.isDir() || again.looksLike(second))
+}
+
+// areAlike reports whether nothing tells two files apart. A count of links does not: FUSE may show 1 for a name that is not the only one.
+// Files that were written in one tick have the same times, so small ones are read too.
+func (s *server) areAlike(a, b place) bool {
+	if a.found.isDir() || !a.found.looksLike(b.found) {
+		return false
+	} else if !a.found.isRegular() || a.found.size() > rereadMaxSize {
+		return true
+	}
+	same, err := s.haveSameBytes(a, b)
+	return same || err != nil
+}
+
+func (st status) looksLike(other status) bool {
+	return st.mode == other.mode && st.version == other.version
 }

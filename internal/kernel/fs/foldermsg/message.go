@@ -385,6 +385,8 @@ type Probe struct {
 	File     Target
 	// Parts asks instead that a Layered name be readied for a change. Errno is then ESTALE if it stands for another file.
 	Parts bool
+	// Spellings, if set, asks instead whether the host takes two names in the directory File for one. Errno is ENOENT if not.
+	Spellings [2]string
 }
 
 // Probed answers Probe. Errno is ETXTBSY if it is.
