@@ -91,6 +91,9 @@ func IsFourth(version string) bool { return strings.HasPrefix(version, Fourth+"+
 // Drains reports whether it comes from a release that has `rookery drain`.
 func Drains(version string) bool { return !IsFirst(version) && !IsSecond(version) && !IsThird(version) }
 
+// JobsWaitForFolders reports whether it comes from a release whose jobs can do nothing in a folder that has no server.
+func JobsWaitForFolders(version string) bool { return Drains(version) }
+
 // HasRecordsOutside reports whether it comes from a release whose folder servers find their folders without the state folder.
 func HasRecordsOutside(version string) bool { return Drains(version) }
 

@@ -6,7 +6,7 @@
 
 **Cause** It waited for jobs only if its own host ran, and then took all hosts down. The others took any failure to list the jobs for the end of their wait.
 
-**Fix** A host that is down stops no other, unless it is to end the jobs. One that has seen a job waits on through such failures, for as long as it runs.
+**Fix** A host that is down stops no other. One that has seen a job waits on through such failures, for as long as it runs.
 
 **Test** `TestTheUpgradeOfAHostThatIsDownLetsJobsFinish`. The wait through failures has none.
 

@@ -202,10 +202,14 @@ func (e *Exporter) readJob(ctx context.Context, j message.Job, volumes []string,
 		return flaws, err
 	}
 	if slices.Contains(e.ended, j.ID) {
-		e.Say(fmt.Sprintf("job %d was ended, with status %d", j.ID, *cmp.Or(j.Status, &j.Exit)))
-		outcome.Notes = append(outcome.Notes, []byte("the job was ended by --end-jobs, when its chip was exported or upgraded"))
+		noteEnded(listing, outcome, e.Say)
 	}
 	return flaws, sink.Put(outcome)
+}
+
+// Ended lists the jobs that EndJobs has ended.
+func (e *Exporter) Ended() []message.JobID {
+	return slices.Compact(slices.Sorted(slices.Values(e.ended)))
 }
 
 // AwaitJobs returns the chip's jobs once all have finished, and no client is collecting any.

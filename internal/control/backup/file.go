@@ -15,6 +15,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chipfiles"
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/progress"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/hostfile"
@@ -116,17 +117,19 @@ type File struct {
 	file      *os.File
 	inventory archive.Inventory
 	sum       []byte
+	ended     []message.JobID
 	// withoutFiles are the jobs whose own files the import could not make.
 	withoutFiles []uint64
 }
 
 // Open checks an archive. One that comes through a pipe is kept in the temporary folder until Close.
-func Open(path string, say func(string)) (_ *File, err error) {
+// Some jobs may have been ended before the export, for its sake. That is noted, as Exporter.EndJobs would have.
+func Open(path string, say func(string), ended ...message.JobID) (_ *File, err error) {
 	given, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Say: say, file: given}
+	f := &File{Say: say, file: given, ended: ended}
 	var from io.Reader = given
 	if _, err := given.Seek(0, io.SeekStart); err != nil {
 		defer given.Close()
@@ -139,7 +142,7 @@ func Open(path string, say func(string)) (_ *File, err error) {
 	r, err := archive.NewReader(io.TeeReader(from, progress.CountFile(f.file)))
 	if err == nil {
 		f.header = r.Header
-		err = r.CopyTo(&f.inventory)
+		err = r.CopyTo(&endedSink{to: &f.inventory, ended: ended, say: say})
 		f.sum = r.Sum
 	}
 	if err != nil {

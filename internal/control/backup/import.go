@@ -202,8 +202,11 @@ func (f *File) importJob(ctx context.Context, c *chip.Chip, j *archive.Job, r *a
 					return err
 				}
 			}
-			err = w.Put(record)
-			if _, isLast := record.(*archive.Outcome); isLast || err != nil {
+			outcome, isLast := record.(*archive.Outcome)
+			if isLast && slices.Contains(f.ended, id) {
+				noteEnded(j, outcome, func(string) {}) // Open has said it
+			}
+			if err = w.Put(record); isLast || err != nil {
 				break
 			}
 		}

@@ -47,6 +47,11 @@ func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 	if inside, _ := filepath.Rel(c.State, o.Into); filepath.IsLocal(inside) {
 		return fmt.Errorf("%s is in the state folder, which is to be replaced: give --into another", o.Into)
 	}
+	if !c.IsOutside() {
+		if err := upgrade.CheckOneDisk(c.State); err != nil {
+			return err
+		}
+	}
 	alone, err := c.BeginGivingUp(ctx)
 	if err != nil {
 		return err

@@ -3,8 +3,10 @@ package upgrade
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,24 +23,27 @@ import (
 // doorPatience bounds the wait for jobs that are just starting. Their chip may not answer until it has been started again.
 const doorPatience = time.Minute
 
-// awaitIdle notes whether the old chip has come to have no job that runs. It has new ones wait until ctx is done.
+// awaitIdle notes whether the old chip has come to have no job that runs, and ends them if it is to. It has new ones wait until ctx is done.
 func (h *host) awaitIdle(ctx context.Context) {
 	h.Step("waiting for jobs")
 	if release.Drains(h.old.chip.Build) {
 		h.old.drain(ctx)
 	}
-	// A chip that does not answer may do so once it is started again, and another host may have stopped it already.
-	// But a job that has been seen to run has not ended by a failure to list it, as when a host restarts.
+	// A failure to list the jobs, as when a host restarts, does not end them. But a chip that has never answered may do so
+	// only once it is started again, and another host may have stopped it already.
 	hasJobs := false
-	jobs := backup.Exporter{Source: h.old, Say: func(text string) {
+	jobs := backup.Exporter{Source: h.old, EndJobs: h.EndJobs, Say: func(text string) {
 		hasJobs = true
 		h.Say(text)
 	}}
 	_, err := jobs.AwaitJobs(ctx)
-	for err != nil && hasJobs && wait.Sleep(ctx, time.Second) && h.old.isRunning() {
+	for failed := time.Now(); err != nil && (hasJobs || time.Since(failed) < doorPatience) && wait.Sleep(ctx, time.Second) && h.old.isRunning(); {
 		_, err = jobs.AwaitJobs(ctx)
 	}
-	h.wasIdle = err == nil
+	h.wasIdle, h.ended = err == nil, jobs.Ended()
+	if len(h.ended) > 0 { // now, since a client may collect one, and the upgrade may fail
+		h.Say("--end-jobs has ended jobs: " + strings.Trim(fmt.Sprint(h.ended), "[]"))
+	}
 }
 
 // drain returns when no more jobs start, or the command has failed. That runs until ctx is done.
@@ -82,8 +87,13 @@ func (t *team) startCopyOfIdle(ctx context.Context) error {
 		}
 		draining, end := context.WithCancel(ctx)
 		h.awaitIdle(draining)
-		_ = h.old.run(ctx, nil, "down") // each host sees to it that its own share has stopped
-		end()
+		err := h.old.saveKernels(ctx, h.work())
+		if err == nil {
+			_ = h.old.run(ctx, nil, "down") // each host sees to it that its own share has stopped
+		}
+		if end(); err != nil {
+			return err
+		}
 		if err := t.orderAll(ctx, order{Do: stopOld}); err != nil {
 			return err
 		}

@@ -167,10 +167,15 @@ func slipping(t *testing.T, binary string) string {
 
 // standIn returns a program that stands for an old release, and runs some commands just before it first takes a chip down.
 func standIn(t *testing.T, binary, commands string) string {
+	return standInAt(t, binary, "down", commands)
+}
+
+// standInAt is standIn for the first use of any command.
+func standInAt(t *testing.T, binary, name, commands string) string {
 	path := filepath.Join(t.TempDir(), "old")
 	script := fmt.Sprintf(`#!/bin/sh
-		if [ "$1" = down ] && mkdir "$0.once" 2>/dev/null; then %s; fi
-		exec %q "$@"`, commands, binary)
+		if [ "$1" = %s ] && mkdir "$0.once" 2>/dev/null; then %s; fi
+		exec %q "$@"`, name, commands, binary)
 	syscall.ForkLock.RLock() // or a child of another test may have it open for writing as it is run
 	defer syscall.ForkLock.RUnlock()
 	check(t, os.WriteFile(path, []byte(script), 0o700))

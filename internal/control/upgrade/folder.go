@@ -265,14 +265,28 @@ func (f *folder) checkMovable() error {
 	if hasProcesses(f.path(previousName)) {
 		return fmt.Errorf("the chip in %s is running, and would be removed: stop it first", f.path(previousName))
 	}
-	names, err := chipNames(f.dir)
-	var top, st unix.Stat_t
-	if err := errors.Join(err, unix.Stat(f.dir, &top)); err != nil {
+	return CheckOneDisk(f.dir)
+}
+
+// CheckOneDisk fails if a part of a chip has a disk of its own. That would go aside with it, and the next chip would have all its copies on one.
+func CheckOneDisk(state string) error {
+	names, err := chipNames(state)
+	var top unix.Statx_t
+	if err := errors.Join(err, unix.Statx(unix.AT_FDCWD, state, 0, unix.STATX_TYPE, &top)); err != nil {
 		return err
 	}
+	instances, _ := os.ReadDir(filepath.Join(state, "instances")) // they may all be lost
+	for _, e := range instances {
+		names = append(names, filepath.Join("instances", e.Name()))
+	}
 	for _, name := range names {
-		if unix.Lstat(f.path(name), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR && st.Dev != top.Dev {
-			return fmt.Errorf("%s is a mount point, which an upgrade cannot move: copy the state folder, and upgrade the copy", f.path(name))
+		path, st := filepath.Join(state, name), unix.Statx_t{}
+		if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_TYPE, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR {
+			continue
+		}
+		if st.Dev_major != top.Dev_major || st.Dev_minor != top.Dev_minor || st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+			return fmt.Errorf("%s is a mount point or a link to another disk, which the next chip would not use: "+
+				"with the chip down, put a plain folder with its files in its place, and move the next chip's to that disk afterwards", path)
 		}
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/config"
-	"rookery/internal/release"
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -29,6 +29,8 @@ type host struct {
 	stopRunning func() error
 	// wasIdle says that some host has seen the old chip without a job that runs.
 	wasIdle bool
+	// ended lists the jobs that some host has ended on the old chip.
+	ended []message.JobID
 }
 
 // An action is a step that every host takes.
@@ -107,85 +109,6 @@ func (h *host) place() int {
 	return slices.Index(h.old.chip.Layout().Members(), h.old.chip.Here)
 }
 
-// stopOld lets the old chip's jobs finish where their clients can reach them, stops it, and keeps it stopped.
-func (h *host) stopOld(ctx context.Context) error {
-	if h.place() < 0 {
-		return errors.New("this host is no member of the chip now: upgrade the members, and give this one an empty folder")
-	}
-	if err := errors.Join(h.clearWork(wasUpName), h.checkMovable(), CheckRestored(h.dir)); err != nil {
-		return err
-	}
-	if h.old.chip.IsUnfilled() {
-		return errors.New("the chip has yet to get its files: first finish `give-up` or `host --from` with the old release")
-	}
-	running := h.old.isRunning()
-	if !running && !h.EndJobs && !h.manyHosts() && !release.IsFirst(h.old.chip.Build) { // whose jobs can finish on the copy
-		h.Step("starting the old chip")
-		defer func() {
-			if ctx.Err() != nil { // it is left as it was found
-				_ = h.old.run(context.WithoutCancel(ctx), nil, "down")
-			}
-		}()
-		if err := h.old.run(ctx, nil, "up"); err != nil {
-			return err
-		}
-	}
-	draining, end := context.WithCancel(ctx)
-	defer end()
-	if h.old.isRunning() && !h.EndJobs {
-		h.awaitIdle(draining)
-	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	if err := h.old.saveKernels(ctx, h.work()); err != nil {
-		return err
-	}
-	if running && !h.manyHosts() {
-		if err := hostfile.Write(h.work(wasUpName), nil); err != nil {
-			return err
-		}
-	}
-	h.Step("stopping the old chip")
-	if h.manyHosts() && !running && !h.EndJobs && h.old.chip.HostProcess().PID() == 0 { // the others may have jobs, and stop the chip when it is idle
-		return h.lockOld()
-	}
-	downErr := h.old.run(context.WithoutCancel(ctx), nil, "down") // on many hosts it fails for those that have gone ahead, and only this one matters
-	if err := h.lockOld(); err != nil {
-		return errors.Join(downErr, err)
-	}
-	return nil
-}
-
-// lockOld takes the locks that every release takes before it starts a process.
-func (h *host) lockOld() error {
-	if h.manyHosts() { // first, since `rookery host` needs the other lock as it ends
-		role, err := os.OpenFile(h.path("processes/host.lock"), os.O_RDWR|os.O_CREATE, 0o600)
-		if err != nil {
-			return err
-		}
-		h.oldLocks = append(h.oldLocks, role)
-		// Unlike a POSIX lock, which it excludes too, this kind outlasts the copying of its file.
-		lock := func() bool {
-			return unix.FcntlFlock(role.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}) == nil
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), hostExitTimeout)
-		defer cancel()
-		if poll(ctx, lock) != nil {
-			return errors.New("`rookery host` still runs here: stop it, and what restarts it")
-		}
-	}
-	commands, err := hostfile.Flock(h.path("processes"), os.O_RDONLY, unix.LOCK_EX)
-	if err != nil {
-		return err
-	}
-	h.oldLocks = append(h.oldLocks, commands)
-	if h.old.isRunning() {
-		return errors.New("the old chip has not stopped, or has been started again")
-	}
-	return nil
-}
-
 // hasProcesses reports whether an instance or a supervisor of any release runs in a state folder.
 func hasProcesses(state string) bool {
 	entries, _ := os.ReadDir(filepath.Join(state, "processes"))
@@ -216,6 +139,8 @@ func (h *host) stop() error {
 func (h *host) release() {
 	_ = h.stop() // it is about to be thrown away
 	for _, lock := range h.oldLocks {
+		// A child that is being started may share it for a moment.
+		_ = unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
 		lock.Close()
 	}
 	h.oldLocks = nil

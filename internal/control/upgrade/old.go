@@ -29,7 +29,7 @@ import (
 )
 
 // An oldChip is a chip of another version, which is driven through that version's command line. Every release must go on
-// taking what this file gives it: version, up, down, drain, jobs --json, host --resume --key, and export --final [--end-jobs].
+// taking what this file gives it: version, up, down, drain, jobs --json, kill, host --resume --key, and export --final [--end-jobs].
 // It must also touch no folder, ledger or lock of the host's for a chip that has statedir.Dir.OwnerServes and no client.
 //
 // It is also the backup.Source for release.First, which has no export.

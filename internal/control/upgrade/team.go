@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/release"
 	"rookery/internal/replication/hostnet"
 	"rookery/internal/storage/hostfile"
@@ -27,6 +28,8 @@ type hello struct {
 	Founders         []string
 	Members          []string
 	EndJobs, WasIdle bool
+	// Ended lists the jobs that it has ended on the old chip.
+	Ended []message.JobID
 	// InDoubt, if it is set, has the founders of the staged chip that its folder is fenced for. It then only wants a verdict.
 	InDoubt []string
 }
@@ -38,7 +41,7 @@ type team struct {
 }
 
 func (h *host) hello() hello {
-	own := hello{Version: release.Version(), Founders: h.old.chip.Founders, EndJobs: h.EndJobs, WasIdle: h.wasIdle}
+	own := hello{Version: release.Version(), Founders: h.old.chip.Founders, EndJobs: h.EndJobs, WasIdle: h.wasIdle, Ended: h.ended}
 	for _, m := range h.members() {
 		own.Members = append(own.Members, m.Name)
 	}
@@ -101,6 +104,7 @@ func (t *team) admit(c call, own hello) {
 	default:
 		t.followers = append(t.followers, c.peer)
 		t.leader.EndJobs, t.leader.wasIdle = t.leader.EndJobs || c.EndJobs, t.leader.wasIdle || c.WasIdle
+		t.leader.ended = append(t.leader.ended, c.Ended...)
 		return
 	}
 	c.peer.sendLast(answer)

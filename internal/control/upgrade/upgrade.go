@@ -3,7 +3,8 @@
 // One that can share the chip only takes the place of its processes (roll.go). Otherwise no log or checkpoint crosses. The old chip is stopped, and its own binary runs a copy of it, which is exported. A new chip
 // is made from that archive in a staging folder, and checked. Only then does it take the old one's place (folder.go).
 //
-// Invariant: until the commit, nothing is done to the old chip but to drain it, and to stop and start it. Its copy serves no folder.
+// Invariant: until the commit, nothing is done to the old chip but to drain it, to end its jobs if that is asked, and to stop and start it.
+// Its copy serves no folder.
 //
 // A chip on many hosts is upgraded by one process on each. The first member leads, and the others take its orders (team.go).
 package upgrade
@@ -128,7 +129,7 @@ func (h *host) lead(ctx context.Context, abort context.CancelCauseFunc) (err err
 	if err := h.copy.export(ctx, h.work(archiveName), h.EndJobs, h.Say); err != nil {
 		return fmt.Errorf("exporting the old chip: %w", err)
 	}
-	contents, err := backup.Open(h.work(archiveName), h.Say)
+	contents, err := backup.Open(h.work(archiveName), h.Say, h.ended...)
 	if err != nil {
 		return err
 	}
@@ -190,6 +191,9 @@ func (h *host) giveUp(ctx context.Context, cause error) error {
 	}
 	if strings.Contains(cause.Error(), haltWords) {
 		stands = fmt.Sprintf("`%s give-up --state %s --into NEW-FOLDER` saves all that is left of it, names what is not, and makes a chip that can be upgraded", h.old.path, h.dir)
+		if h.manyHosts() {
+			stands = fmt.Sprintf("start `%s host` as before on every host where it has stopped, and then %s", h.old.path, stands)
+		}
 	}
 	if lacksRoom := errors.Is(cause, unix.ENOSPC) || errors.Is(cause, abi.ENOSPC); lacksRoom && exists(h.path(previousName)) {
 		stands += fmt.Sprintf(". Removing %s, the chip before that, would make room", h.path(previousName))

@@ -166,16 +166,31 @@ func TestRunningJobs(t *testing.T) {
 
 func TestAFailedUpgradeLeavesTheOldChipUp(t *testing.T) {
 	t.Parallel()
-	old, failing := newChip(t, otherVersion(t)), filepath.Join(t.TempDir(), "failing")
-	sleeper := old.detach(guest(t), "sleep")
-	check(t, shell(`printf '#!/bin/sh\n"%s" "$@" && [ "$1" != export ]' "$1" >"$0"; chmod +x "$0"`, failing, old.binary))
-	old.with(thisVersion(t)).start("upgrade", "--end-jobs", "--old", failing).ends(125, "the old chip stands: it is up")
-	if jobs := old.do("jobs"); !strings.Contains(jobs, "running") {
-		t.Errorf("job %s was ended on the old chip too:\n%s", sleeper, jobs)
+	fail := func(t *testing.T, binary string) (old site, sleeper, said string) {
+		t.Parallel()
+		old, failing := newChip(t, binary), filepath.Join(t.TempDir(), "failing")
+		sleeper = old.detach(guest(t), "sleep")
+		await(t, "its output", func() bool { return strings.Contains(old.do("jobs", "--json"), `"output_bytes": 7`) })
+		check(t, shell(`printf '#!/bin/sh\n"%s" "$@" && [ "$1" != export ]' "$1" >"$0"; chmod +x "$0"`, failing, old.binary))
+		said = old.with(thisVersion(t)).start("upgrade", "--end-jobs", "--old", failing).ends(125, "the old chip stands: it is up")
+		if _, err := os.Stat(filepath.Join(old.state, "upgrade")); err == nil {
+			t.Error("the work folder is left")
+		}
+		return old, sleeper, said
 	}
-	if _, err := os.Stat(filepath.Join(old.state, "upgrade")); err == nil {
-		t.Error("the work folder is left")
-	}
+	t.Run("with the jobs that only its copy ends", func(t *testing.T) {
+		old, sleeper, _ := fail(t, thirdVersion(t))
+		if jobs := old.do("jobs"); !strings.Contains(jobs, "running") {
+			t.Errorf("job %s was ended on the old chip too:\n%s", sleeper, jobs)
+		}
+	})
+	t.Run("with the results of those that it has ended", func(t *testing.T) {
+		old, sleeper, said := fail(t, otherVersion(t))
+		if !strings.Contains(said, "has ended jobs: "+sleeper) {
+			t.Errorf("job %s is not named", sleeper)
+		}
+		old.start("attach", sleeper).ends(143, "asleep\n")
+	})
 }
 
 func TestAKillAtEveryStepLosesNothing(t *testing.T) {
