@@ -86,22 +86,31 @@ func TestTheLastWordsOfAServerReachItsFolder(t *testing.T) {
 // The last changes before a `down` have been made and not synced.
 func TestFilesThatTheHostHasTakenDoNotComeAgain(t *testing.T) {
 	t.Parallel()
+	test := func(old site, startNew func(site)) {
+		t, dir := old.t, old.t.TempDir()
+		job := old.detach("--dir", dir, guest(t), "sprinkle")
+		await(t, "the last file", func() bool { data, _ := os.ReadFile(dir + "/file-4"); return string(data) == "whole" })
+		old.do("down")
+		now := old.with(thisVersion(t))
+		now.do("upgrade", "--end-jobs")
+		startNew(now)
+		check(t, shell(`rm "$0"/file-[0-3]`, dir))
+		attach := now.start("attach", job)
+		if err := attach.wait(); !slices.Contains([]int{143, 137}, attach.cmd.ProcessState.ExitCode()) { // a job that is slow to end is killed
+			t.Fatalf("attach ended with %v", err)
+		}
+		same(t, "the folder", describeFolder(t, dir), "file-4 -rw-r--r-- whole\n")
+	}
 	for name, binary := range map[string]func(*testing.T) string{"second release": secondVersion, "third release": thirdVersion, "later release": otherVersion} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			old, dir := newChip(t, binary(t)), t.TempDir()
-			job := old.detach("--dir", dir, guest(t), "sprinkle")
-			await(t, "the last file", func() bool { data, _ := os.ReadFile(dir + "/file-4"); return string(data) == "whole" })
-			old.do("down")
-			now := old.with(thisVersion(t))
-			now.do("upgrade", "--end-jobs")
-			now.do("up")
-			check(t, shell(`rm "$0"/file-[0-3]`, dir))
-			attach := now.start("attach", job)
-			if err := attach.wait(); !slices.Contains([]int{143, 137}, attach.cmd.ProcessState.ExitCode()) { // a job that is slow to end is killed
-				t.Fatalf("attach ended with %v", err)
-			}
-			same(t, "the folder", describeFolder(t, dir), "file-4 -rw-r--r-- whole\n")
+			test(newChip(t, binary(t)), func(now site) { now.do("up") })
 		})
 	}
+	t.Run("a host of a later release", func(t *testing.T) { // which is not started again to end its jobs, so nothing syncs
+		t.Parallel()
+		f := newFleet(t, 1)
+		f.serve(otherVersion(t), 0)
+		test(f.sites[0].with(otherVersion(t)), func(now site) { f.serve(now.binary, 0) })
+	})
 }
