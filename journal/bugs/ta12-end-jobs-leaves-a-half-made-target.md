@@ -11,4 +11,4 @@ The jobs of earlier releases go on without a server, and are still ended on the 
 
 **Test** `TestAJobThatIsEndedReachesItsFolder`. `TestAFailedUpgradeLeavesTheOldChipUp` asked that the jobs run on: it now asks that of 0.3.0, and of later chips that the jobs are named and keep their results.
 
-**Cost** The jobs stay ended if the upgrade fails, and a second run does not add the note. A chip that is down is started once more.
+**Cost** The jobs stay ended if the upgrade fails, and a second run does not add the note. A chip that is down is started once more. The upgrade of a small chip with one job took 1.7 s, and 1.2 s before, in one run each on a busy machine.
