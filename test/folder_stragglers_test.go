@@ -114,3 +114,17 @@ func TestNoPathOfAMountNamesTwoFolders(t *testing.T) {
 	first.exits(0)
 	m.job(t, ":", "--mount", current).ends(0)
 }
+
+func TestKillEndsWhatKeepsAPath(t *testing.T) {
+	t.Parallel()
+	m, root := localMachine(t), folderWith(t, "mkdir tree")
+	dir := root + "/tree"
+	m.leaveServer(t, "--mount", dir+":ro")
+	onHost(t, root, "rm -r tree; mkdir tree; echo new >tree/name")
+	refused := m.job(t, ":", "--mount", dir)
+	refused.ends(125, "`rookery kill ")
+	_, id, _ := strings.Cut(refused.stderr.String(), "`rookery kill ")
+	id, _, _ = strings.Cut(id, "`")
+	begin(t, m.client(t, false, "kill", id)).ends(0)
+	expect(t, "once it has been killed", m.job(t, "cat "+dir+"/name", "--mount", dir).ends(0), "new\n")
+}

@@ -116,10 +116,11 @@ func TestTheEmulatorWaitsForAChildThatHoldsWhatItHasInherited(t *testing.T) {
 	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/reporter.c")
 	const killed = "rookery: the program has ended, and the processes that it left running are killed\n"
 	for name, c := range map[string]struct{ script, want string }{
-		"a pipe":          {`{ r 300 6 3>&1 >/dev/null; echo $? >&2; } | wc -c`, "0\n6\n"},
-		"a slow reader":   {`{ r 0 200000 3>&1 >/dev/null; echo $? >&2; } | { sleep 3; wc -c; }`, "0\n200000\n"},
-		"a nameless file": {`exec 3<>f; rm f; r 300 6 >/dev/null; echo $?; wc -c </dev/fd/3`, "0\n6\n"},
-		"a long sleep":    {`{ r 1000000 6 3>&1 >/dev/null 2>said; echo $? >&2; } | wc -c; cat said`, "0\n0\n" + killed},
+		"a pipe":               {`{ r 300 6 3>&1 >/dev/null; echo $? >&2; } | wc -c`, "0\n6\n"},
+		"a slow reader":        {`{ r 0 200000 3>&1 >/dev/null; echo $? >&2; } | { sleep 3; wc -c; }`, "0\n200000\n"},
+		"a nameless file":      {`exec 3<>f; rm f; r 300 6 >/dev/null; echo $?; wc -c </dev/fd/3`, "0\n6\n"},
+		"a poll of a full one": {`mkfifo f; exec 4<>f 3>f; head -c 65536 /dev/zero >&3; r 0 6 poll 4>&- >/dev/null 2>said; echo $?; cat said`, "0\n" + killed},
+		"a long sleep":         {`{ r 1000000 6 3>&1 >/dev/null 2>said; echo $? >&2; } | wc -c; cat said`, "0\n0\n" + killed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			expect(t, "the script", emulate(t, chip, "rookery-riscv64", "r() { $Q "+program+" \"$@\"; }\n"+c.script), c.want)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	control "rookery/internal/control/chip"
@@ -52,16 +53,22 @@ func TestGDBFindsAJobThatWasGivenAnotherPath(t *testing.T) {
 
 func TestAJobStartsThoughTheHomeOfItsPathIsBlocked(t *testing.T) {
 	t.Parallel()
-	const kernels, keeper = 8, "9" // of kernels 1 and 7
-	chip, blocked := up(t, kernels), uint32(7)
-	if must(control.Open(chip.State))(t).FolderGateway() == 7 {
-		blocked = 1
+	dir := must(filepath.EvalSymlinks(folderWith(t, "echo found >f")))(t)
+	hash := int(crc32.ChecksumIEEE([]byte(strings.Split(dir, "/")[1])))
+	for kernels := 8; ; kernels++ {
+		home := hash % kernels
+		if home == 0 { // the jobs start there
+			continue
+		}
+		chip := up(t, kernels)
+		if must(control.Open(chip.State))(t).FolderGateway() == home {
+			continue
+		}
+		run(t, on(t, chip, "fault", "kill", fmt.Sprint(home), fmt.Sprint(kernels+home%2))) // and its keeper
+		displaced := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "sh", "-c", "cat f; pwd -P | cut -d/ -f2"))
+		mounted := begin(t, on(t, chip, "exec", "--via", "0", "--mount", dir, "cat", dir+"/f"))
+		expect(t, "a --dir", displaced.ends(0), "found\nfolders\n")
+		expect(t, "a --mount", mounted.ends(0, "a kernel was blocked"), "found\n")
+		return
 	}
-	top, dir := must(filepath.EvalSymlinks(t.TempDir()))(t), ""
-	for n := 0; dir == "" || crc32.ChecksumIEEE([]byte(dir))%kernels != blocked; n++ {
-		dir = fmt.Sprint(top, "/", n)
-	}
-	onHost(t, top, "mkdir "+dir+"; echo found >"+dir+"/f")
-	run(t, on(t, chip, "fault", "kill", fmt.Sprint(blocked), keeper))
-	expect(t, "the file", run(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "cat", "f")), "found\n")
 }

@@ -34,7 +34,7 @@ func straggle(guest *program, seed uint64, job message.Start, heard func(*sim.Ch
 }
 
 func straggleOn(kernels machine.Factory, seed uint64, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (e ending, _ error) {
-	chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: kernels})
+	chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: kernels, Patience: 2 * time.Minute}) // more than a job has
 	defer chip.Close()
 	folder, err := serveFolder(chip)
 	if err != nil {
@@ -181,6 +181,7 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 		"with a log":                  {job: guest.withFolder(message.Start{Args: []string{"log"}}), within: 4 * time.Second, note: "open for writing"},
 		"sleeping, with a log":        {job: guest.withFolder(message.Start{Args: []string{"log of a sleeper"}}), within: 4 * time.Second, status: message.Failure, note: "open for writing"},
 		"waking often, with a log":    {job: guest.withFolder(message.Start{Args: []string{"log of a ticker"}}), within: 30 * time.Second, status: message.Failure, note: "open for writing"},
+		"with workers and a log":      {job: guest.withFolder(message.Start{Args: []string{"log of workers"}, Timeout: int64(100 * time.Second)}), within: 90 * time.Second, status: message.Failure, note: "open for writing"},
 		"at a signal":                 {job: message.Start{Args: []string{"ticker"}}, heard: interrupt, within: 4 * time.Second, status: 128 + 15, note: "holds its output"},
 		"at the timeout":              {job: message.Start{Args: []string{"ticker"}, Timeout: int64(2 * time.Second)}, within: 4 * time.Second, status: message.TimedOut},
 	} {
@@ -203,7 +204,7 @@ func TestEveryIdleWaitLetsItsJobEnd(t *testing.T) {
 	for _, how := range []string{
 		"pipe", "socket", "drained pipe", "drained socket", "full pipe", "full socket", "splice", "tee", "accept", "datagram", "eventfd", "timerfd",
 		"inotify", "signalfd", "terminal", "poll", "select", "epoll", "nested epoll", "fifo", "flock", "record lock", "futex", "join", "last thread",
-		"message", "semaphore", "sigwait", "sigsuspend", "stop", "vfork", "pidfd",
+		"message", "semaphore", "sigwait", "sigsuspend", "stop", "vfork", "pidfd", "traced signal", "traced call", "traced fork", "traced exit",
 	} {
 		t.Run(how, func(t *testing.T) {
 			for _, kernel := range []string{"1", "2"} {
@@ -222,10 +223,10 @@ func TestEveryIdleWaitLetsItsJobEnd(t *testing.T) {
 func TestOnlyALongWaitNamesItsProcess(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/stragglers.c")
-	for how, want := range map[string]int{"much later": 1, "restless": 1, "late": 0, "server": 0} {
+	for how, want := range map[string]int{"much later": 1, "restless": 1, "log of one very slow call": 1, "late": 0, "server": 0} {
 		eachSeed(t, 1, func(seed uint64) error {
 			var told []message.AwaitsHolders
-			_, err := straggle(guest, seed, message.Start{Args: []string{how}}, func(_ *sim.Chip, _ *sim.Client, m any) {
+			_, err := straggle(guest, seed, guest.withFolder(message.Start{Args: []string{how}}), func(_ *sim.Chip, _ *sim.Client, m any) {
 				if m, is := m.(message.AwaitsHolders); is {
 					told = append(told, m)
 				}

@@ -13,4 +13,4 @@ cr1 had declined this rule, since an idle wait that forgot its mark would hold a
 
 **Test.** `TestAJobWaitsForItsLastStage/that_mostly_waits_for_its_folder`.
 
-**Cost.** A leftover that holds a log and calls on its folder without end holds its job for a minute of its own work, which on a slow link is many minutes. The command says what it waits for.
+**Cost.** A leftover that holds a log and calls on its folder without end holds its job for a minute: see [od5](od5-a-server-with-workers-held-its-job.md).

@@ -545,8 +545,11 @@ func (s *session) tellOfHolders(m message.AwaitsHolders) {
 	if m.More > 0 {
 		names = append(names, fmt.Sprintf("and %d more", m.More))
 	}
-	s.job.Say("the job's first process has ended, and the job waits for what still holds its output: " + strings.Join(names, ", ") +
-		"; a server should get `>/dev/null 2>&1`")
+	what, advice := "holds its output", "get `>/dev/null 2>&1`"
+	if m.OnlyFiles {
+		what, advice = "writes its files", "write only to /tmp or /dev/null"
+	}
+	s.job.Say(fmt.Sprintf("the job's first process has ended, and the job waits for what still %s: %s; a server should %s", what, strings.Join(names, ", "), advice))
 }
 
 func (s *session) showWait(waits bool, what string) {

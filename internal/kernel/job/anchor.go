@@ -182,7 +182,7 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 			j.kill(n, from, m.Discard)
 		} else if m.IfThere {
 			n.TellClient(from, message.Killed{Already: true})
-		} else {
+		} else if m.Discard || !killStragglers(n, from, m.Job) {
 			n.TellClient(from, unknown(m.Job))
 		}
 	case message.ReadLog:

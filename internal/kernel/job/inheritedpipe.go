@@ -25,6 +25,7 @@ type inheritedPipe struct {
 	// watched has the events of each PollCall that the client has yet to answer.
 	watched  []uint32
 	readable bool
+	written  bool // a guest has tried to
 }
 
 const (
@@ -91,6 +92,7 @@ func (p *inheritedPipe) Read(t *node.Task, c *caps.Call, size int) ([]byte, erro
 }
 
 func (p *inheritedPipe) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	p.written = true
 	r, err := p.transfer(t, c, message.DescriptorCall{Kind: message.WriteCall, Bytes: data}, abi.POLLOUT)
 	if err != nil {
 		return 0, err

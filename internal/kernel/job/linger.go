@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -18,7 +19,7 @@ import (
 //
 // Invariant: the wait for an output ends only when none of the processes can do anything more until somebody outside the job calls on it,
 // or when the user has asked for the end, or where the caller would not have waited on Linux. Whenever a patience runs out,
-// the user is told: of what may be lost, or of the processes for which the job still waits.
+// the user is told: of what may be lost, or of the processes for which the job still waits. Only a wait for the output's reader is long and silent.
 
 // The pause between two looks doubles, so that a short wait is not made long.
 const leastPause, mostPause = node.Millisecond, 100 * node.Millisecond
@@ -117,25 +118,33 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 		return
 	}
 	written := j.streams.transcript.written()
-	stalled := j.streams.stalled(n) || j.inherited.outlets.stalled(n)
+	stalled := j.streams.stalled(n)
 	ran := now.Instructions != before.Instructions
 	working := now.Busy > 0 || now.Travelling()
 	unfinished := ran || working || now.HeldUp || now.Soonest != machine.Never || j.inherited.runsOnHost() || j.streams.awaitInput()
 	did := slept
 	switch {
-	case now.HeldUp, stalled && written == l.written, working && !ran:
+	case stalled && written == l.written, now.HeldUp && fs.AwaitsFolder(n, j.folders):
 		did = heldUp
-	case ran && (working || stalled):
+	case j.inherited.outlets.stalled(n):
+		did = unread
+	case ran && (working || stalled || now.HeldUp):
 		did = worked
 	case ran:
 		did = dozed
+	case working || now.HeldUp:
+		did = heldUp
 	}
-	l.silence.spend(l.pause, did, now.Soonest)
+	if did == heldUp && !stalled {
+		l.silence.spend(l.pause, worked, now.Soonest)
+	} else {
+		l.silence.spend(l.pause, did, now.Soonest)
+	}
 	byShell := j.streams.hadJobControl(n)
 	switch holds := j.streams.stderr.isOpen() || j.streams.stdout.isOpen() && !byShell; {
 	case holds && unfinished && j.awaitsDozers():
 		l.patience = patience{}
-	case holds && did == worked:
+	case holds && did == worked && !now.HeldUp:
 		l.patience.idle = 0
 	case byShell && !holds && !now.Writing && (did != heldUp || ran && !stalled): // a shell's `exit` waits for none of its background jobs
 		l.patience.idle += l.pause
@@ -148,8 +157,9 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	}
 	l.rest(n)
 	if !l.patience.isOut() && (l.cutBy == 0 || gone) {
-		if unfinished && len(now.Sought) > 0 && now.Threads > 0 && j.streams.isOpen() {
+		if unfinished && len(now.Sought) > 0 && now.Threads > 0 {
 			l.awaited = nameHolders(now.Found)
+			l.awaited.OnlyFiles = !j.streams.isOpen()
 			j.changed.WakeAll()
 		}
 		return
@@ -163,7 +173,11 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	}
 	if j.start.Emulated != nil && l.cutBy == 0 { // an emulator's status is its program's, unless work is cut off
 		j.notes.add("the program has ended, and the processes that it left running are killed")
-		if !gone && l.patience.wentOnWork() {
+		switch {
+		case gone || !l.patience.wentOnWork():
+		case did == unread:
+			j.failUnfinished("one of them waited for the reader of a descriptor that the command has inherited, so the command has failed: read that while it runs, or close it")
+		default:
 			j.failUnfinished("they were still at work, so the command has failed: `wait` for them")
 		}
 		return

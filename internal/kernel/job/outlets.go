@@ -25,7 +25,7 @@ func (all outlets) anyOpen(n *node.Node) bool {
 	})
 }
 
-// stalled reports whether a writer waits for a pipe's reader.
+// stalled reports whether a writer waits for a pipe's reader. It may do so in a poll, which does not say for what.
 func (all outlets) stalled(n *node.Node) bool {
 	return slices.ContainsFunc(all, func(c caps.Cap) bool {
 		d, _ := caps.Find(n, c)
@@ -33,6 +33,6 @@ func (all outlets) stalled(n *node.Node) bool {
 			return false
 		}
 		p, isPipe := d.File().(*inheritedPipe)
-		return isPipe && p.events&(abi.POLLOUT|pipeEnds) == 0 && p.activity.Awaited()
+		return isPipe && p.written && p.events&(abi.POLLOUT|pipeEnds) == 0 && p.activity.Awaited()
 	})
 }

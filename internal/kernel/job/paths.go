@@ -17,6 +17,7 @@ import (
 // server of one job would then take another job's paths for its own files. So a job claims its paths, at a home that their first names give.
 //
 // Invariant: all the jobs that have claimed a path, or one beneath it, have the same directory there. A claim lasts while a process may use it.
+// A job that can have no other path starts without its claim while the home is blocked, and its user is told.
 
 func init() {
 	codec.Register((*claimPath)(nil), releasePath{}, (*claiming)(nil), verdict{}, (*needsPaths)(nil))
@@ -107,6 +108,7 @@ type claimPath struct {
 
 	asked verdict
 	round node.Round
+	until int64 // from then on the rival is taken to need it
 }
 
 func (r *claimPath) Serve(t *node.Task) (any, error) {
@@ -122,9 +124,13 @@ func (r *claimPath) Serve(t *node.Task) (any, error) {
 				return r.asked, nil
 			}
 			r.round.Ask(t, rival.anchor, &needsPaths{Job: rival.job})
+			r.until = t.Node.Now() + node.LongPatience
 		}
-		if err := r.round.Wait(); err != nil {
-			return nil, err
+		if r.round.Wait() != nil {
+			if t.Node.Now() < r.until {
+				return nil, t.WakeAt(r.until)
+			}
+			return r.asked, nil
 		}
 		if needs, _ := r.round.Answer(0); needs.(bool) {
 			return r.asked, nil
@@ -218,6 +224,7 @@ type claiming struct {
 	launching *job // nil once it has its verdict
 	place     place
 	insists   bool
+	waived    bool // the job has gone on without the verdict
 	ask       node.Ask
 	verdict   verdict
 	suspectAt int64 // from then on the home is pinged
@@ -236,19 +243,23 @@ func (c *claiming) Serve(t *node.Task) (_ any, err error) {
 
 func (c *claiming) await(t *node.Task, j *job) error {
 	switch answered := c.launching == nil; {
-	case c.verdict.Granted:
+	case c.verdict.Granted || c.waived && !answered:
 		return nil
 	case answered && c.insists:
-		return fmt.Errorf("--mount %s: job %d, or a process that it has left running, has another folder at %s, and no path may name two: end that, or name a place, as in --mount DIR:%[1]s",
+		return fmt.Errorf("--mount %s: job %d, or a process that it has left running, has another folder at %s, and no path may name two: end that with `rookery kill %[2]d`, or name a place, as in --mount DIR:%[1]s",
 			c.place.Path, c.verdict.Rival, c.verdict.Path)
 	case answered:
 		return errPathTaken
 	case c.insists && j.stopping != nil:
 		return fmt.Errorf("the job was stopped while it waited for the kernel that knows who has %s", c.place.Path)
-	case c.insists:
 	case t.Node.Now() < c.suspectAt:
 		return t.WakeAt(c.suspectAt)
-	case t.Silence(homeOfPath(t.Node, c.place.Path)) >= node.LongPatience: // nobody can tell who has the path, so the job does without it
+	case t.Silence(homeOfPath(t.Node, c.place.Path)) < node.LongPatience:
+	case c.insists:
+		c.waived = true
+		j.notes.add("--mount %s: a kernel was blocked, so the job started with no check that no other job has another folder at that path", c.place.Path)
+		return nil
+	default: // nobody can tell who has the path, so the job does without it
 		return errPathTaken
 	}
 	return node.ErrWait

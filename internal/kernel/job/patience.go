@@ -12,7 +12,8 @@ const (
 	dozingRate = busyPatience / dozingPatience
 )
 
-// A patience is what has been spent on the processes that a job has left. Of their waits, only those count that are known to be for an event or a time.
+// A patience is what has been spent on the processes that a job has left. A pause is free only if they are held up all through it.
+// Of their waits, only those are sleep that are known to be for an event or a time.
 type patience struct {
 	spent, idle int64
 	onWork      int64 // of spent
@@ -22,9 +23,10 @@ type patience struct {
 type conduct int
 
 const (
-	heldUp conduct = iota // by a kernel, a folder, memory or the reader
+	heldUp conduct = iota // by a kernel, a folder, memory or the output's reader
 	worked
-	dozed // they have run, and sleep again
+	unread // one waits for the reader of something inherited, who may be waiting for the job
+	dozed  // they have run, and sleep again
 	slept
 )
 
@@ -33,7 +35,7 @@ func (p *patience) spend(pause int64, c conduct, soonest int64) {
 	switch {
 	case c == heldUp:
 		p.idle = 0
-	case c == worked:
+	case c == worked || c == unread:
 		p.idle, p.spent, p.onWork = 0, p.spent+pause, p.onWork+pause
 	case c == dozed || soonest <= (busyPatience-p.spent)/dozingRate:
 		p.idle, p.spent = 0, p.spent+pause*dozingRate

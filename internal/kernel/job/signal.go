@@ -136,7 +136,7 @@ func (j *job) timeOut(n *node.Node) {
 
 // kill stops a job on the word of a client that need not be its own.
 func (j *job) kill(n *node.Node, from machine.Peer, discard bool) {
-	n.Spawn(&killing{job: j, client: from, already: j.stage > draining})
+	n.Spawn(&killing{jobs: []*job{j}, client: from, already: j.stage > draining})
 	if !discard {
 		j.stop(n, stopGrace)
 		return
@@ -150,14 +150,16 @@ func (j *job) kill(n *node.Node, from machine.Peer, discard bool) {
 
 // killing answers a Kill.
 type killing struct {
-	job     *job
+	jobs    []*job
 	client  machine.Peer
 	already bool
 }
 
 func (k *killing) Serve(t *node.Task) (any, error) {
-	if j := k.job; j.stage <= draining || j.isBeingStopped() {
-		return nil, j.changed.Wait(t)
+	for _, j := range k.jobs {
+		if j.stage <= draining || j.isBeingStopped() {
+			return nil, j.changed.Wait(t)
+		}
 	}
 	t.Node.TellClient(k.client, message.Killed{Already: k.already})
 	return nil, nil
@@ -199,7 +201,9 @@ type warning struct {
 
 func (w *warning) Serve(t *node.Task) (any, error) {
 	j := w.stop.job
-	w.warn(t.Node, j.root.PID)
+	if j.stage <= draining { // later the number may be another's
+		w.warn(t.Node, j.root.PID)
+	}
 	for w.stop.grace > 0 {
 		now, before, err := w.lookout.look(t, j, false)
 		if err != nil {

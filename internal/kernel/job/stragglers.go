@@ -8,6 +8,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/machine"
 )
 
 func init() { codec.Register((*stragglers)(nil)) }
@@ -75,6 +76,27 @@ func (s *stragglers) Serve(t *node.Task) (any, error) {
 	}
 	n.Spawn(&proc.Tally{Job: s.job})
 	return nil, nil
+}
+
+// killStragglers answers a Kill of a job that has been collected, if the client may end anything that keeps that job's folders.
+func killStragglers(n *node.Node, from machine.Peer, id message.JobID) bool {
+	k, user := &killing{client: from}, userOf(n, from)
+	for _, s := range stragglersPart.Of(n).list {
+		j := s.ended
+		if !j.hasStragglers || j.id != id && (s.paths == nil || s.paths.job != id) || user != "" && user != j.start.Owner {
+			continue
+		}
+		if !j.isBeingStopped() {
+			j.stopping = &stop{job: j, grace: stopGrace}
+			n.Spawn(j.stopping)
+		}
+		k.jobs, s.pause, s.next = append(k.jobs, j), 0, 0
+		s.changed.WakeAll()
+	}
+	if len(k.jobs) > 0 {
+		n.Spawn(k)
+	}
+	return len(k.jobs) > 0
 }
 
 // A freshLook asks for a census that begins after its first step.

@@ -181,6 +181,7 @@ func (r *headcount) count(task *node.Task) {
 			r.found.Threads, r.found.Least = r.found.Threads+1, min(r.found.Least, p.PID)
 			t.Attention = t.Attention || r.Hold
 			switch {
+			case t.traceStop != nil && !t.traceStop.over && !t.Task.Asking(): // only its tracer ends that
 			case t.Calling || t.renaming():
 				r.found.Busy++
 			case t.inCall():

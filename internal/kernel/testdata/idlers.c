@@ -57,6 +57,20 @@ static void flood(void) {
 	}
 }
 
+// trace leaves a child in its first stop for a signal, or in the one that follows a request.
+static void trace(int request, long options) {
+	pid_t child = fork();
+	if (child == 0) {
+		ptrace(PTRACE_TRACEME, 0, 0, 0);
+		raise(SIGSTOP);
+		_exit(options == PTRACE_O_TRACEFORK && fork());
+	}
+	waitpid(child, NULL, 0);
+	ptrace(PTRACE_SETOPTIONS, child, 0, options);
+	if (request != 0 && ptrace(request, child, 0, 0) == 0) waitpid(child, NULL, 0);
+	pause();
+}
+
 static int bound(int type) {
 	int s = socket(AF_INET, type, 0);
 	bind(s, &(struct sockaddr_in){AF_INET, htons(4000), {htonl(INADDR_LOOPBACK)}}, sizeof(struct sockaddr_in));
@@ -116,6 +130,10 @@ int main(int argc, char **argv) {
 	if (is("sigsuspend")) sigsuspend(&signals);
 	if (is("stop")) raise(SIGSTOP);
 	if (is("vfork") && vfork() == 0) pause();
+	if (is("traced signal")) trace(0, 0);
+	if (is("traced call")) trace(PTRACE_SYSCALL, 0);
+	if (is("traced fork")) trace(PTRACE_CONT, PTRACE_O_TRACEFORK);
+	if (is("traced exit")) trace(PTRACE_CONT, PTRACE_O_TRACEEXIT);
 	if (is("pidfd")) {
 		pid_t child = fork();
 		child ? poll(&(struct pollfd){syscall(SYS_pidfd_open, child, 0), POLLIN}, 1, -1) : pause();

@@ -81,6 +81,9 @@ static void child(int ready, int input) {
 		for (int i = 0; i < 250; i++) make("70ms", i);
 		say(file, "late", 4);
 	}
+	if (is("log of workers")) // one or the other always waits for the folder
+		for (int i = fork() == 0;; i += 2) make("70ms", i), usleep(10000);
+	if (is("log of one very slow call")) make("100s", 0), say(file, "late", 4);
 	if (is("populating") && fork() == 0) {
 		close_output();
 		populate();

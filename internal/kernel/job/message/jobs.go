@@ -167,6 +167,8 @@ type AwaitsFolders bool
 type AwaitsHolders struct {
 	First []Holder
 	More  int
+	// OnlyFiles says that none holds the output. They are then all that it has left, of which some can write its files.
+	OnlyFiles bool
 }
 
 // A Holder is one of those.
