@@ -57,7 +57,7 @@ func TestAJobStartsThoughTheHomeOfItsPathIsBlocked(t *testing.T) {
 	hash := int(crc32.ChecksumIEEE([]byte(strings.Split(dir, "/")[1])))
 	for kernels := 8; ; kernels++ {
 		home := hash % kernels
-		if home == 0 { // the jobs start there
+		if home == 0 { // the job starts there
 			continue
 		}
 		chip := up(t, kernels)
@@ -65,10 +65,10 @@ func TestAJobStartsThoughTheHomeOfItsPathIsBlocked(t *testing.T) {
 			continue
 		}
 		run(t, on(t, chip, "fault", "kill", fmt.Sprint(home), fmt.Sprint(kernels+home%2))) // and its keeper
-		displaced := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "sh", "-c", "cat f; pwd -P | cut -d/ -f2"))
-		mounted := begin(t, on(t, chip, "exec", "--via", "0", "--mount", dir, "cat", dir+"/f"))
-		expect(t, "a --dir", displaced.ends(0), "found\nfolders\n")
-		expect(t, "a --mount", mounted.ends(0, "a kernel was blocked"), "found\n")
+		said := run(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "sh", "-c", "read word <f; echo $word; pwd -P"))
+		if !strings.HasPrefix(said, "found\n/folders/") {
+			t.Errorf("the job said %q", said)
+		}
 		return
 	}
 }

@@ -43,9 +43,16 @@ func (f *flatFolder) attach(chip *sim.Chip) error {
 	if err != nil {
 		return err
 	}
+	var allMade time.Time
 	f.server, server.OnMessage = server, func(payload []byte) {
 		m, _ := codec.Decode(payload)
-		if answer, delay := f.answer(m), delayOf(m); delay > 0 {
+		answer, delay := f.answer(m), delayOf(m)
+		if _, syncs := m.(foldermsg.Sync); syncs { // its answer follows those of the changes
+			delay = allMade.Sub(chip.Now())
+		} else if made := chip.Now().Add(delay + time.Millisecond); delay > 0 && made.After(allMade) {
+			allMade = made
+		}
+		if delay > 0 {
 			chip.After(delay, func() { tell(server, answer) })
 		} else if answer != nil {
 			tell(server, answer)

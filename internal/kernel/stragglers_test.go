@@ -3,6 +3,7 @@ package kernel_test
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
@@ -237,6 +238,32 @@ func TestOnlyALongWaitNamesItsProcess(t *testing.T) {
 			return err
 		})
 	}
+}
+
+func TestAMountDoesWithoutTheHomeOfItsPath(t *testing.T) {
+	t.Parallel()
+	const kernels = 10 // so that the job needs the home for nothing else
+	guest := compile(t, "testdata/stragglers.c")
+	job := guest.withFolder(message.Start{Args: []string{"/guest", "late"}, Claims: []message.PathClaim{{Path: "/job"}}})
+	home := int(crc32.ChecksumIEEE([]byte("job")) % kernels)
+	eachSeed(t, 1, func(seed uint64) error {
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0)})
+		defer chip.Close()
+		_, err := serveFolder(chip)
+		if err != nil {
+			return err
+		}
+		for _, id := range chip.Layout().Seats(home)[:2] {
+			chip.Kill(id)
+		}
+		client, m, err := ask(chip, job)
+		for ; err == nil; m, err = hear(client) {
+			if done, is := m.(message.Done); is && slices.ContainsFunc(done.Notes, func(note string) bool { return strings.Contains(note, "a kernel was blocked") }) {
+				return nil
+			}
+		}
+		return err
+	})
 }
 
 func TestAKillEndsAWaitForTheClientAtOnce(t *testing.T) {
