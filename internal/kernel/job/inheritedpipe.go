@@ -30,6 +30,8 @@ type inheritedPipe struct {
 	returned []byte
 	// common is the same for all the job's ends of the pipe.
 	common *fs.StreamLocks
+	// written says that a guest has tried to write it.
+	written bool
 }
 
 const (
@@ -148,6 +150,7 @@ func (p *inheritedPipe) Read(t *node.Task, c *caps.Call, size int) ([]byte, erro
 }
 
 func (p *inheritedPipe) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	p.written = true
 	r, err := p.transfer(t, c, message.DescriptorCall{Kind: message.WriteCall, Bytes: data}, abi.POLLOUT)
 	if err != nil {
 		return 0, err
