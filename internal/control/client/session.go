@@ -73,8 +73,9 @@ type session struct {
 
 	input       *input
 	onInput     right
-	inputFile   *inputFile // or nil
-	inputPipe   *inputPipe // or nil
+	inputFile   *inputFile     // or nil
+	inputPipe   *inputPipe     // or nil
+	seekable    *seekableInput // or nil
 	outputs     [message.Streams]*output
 	flags       [message.Streams]sharedFlags
 	broken      chan struct{} // is nudged when an output fails, if that ends the session
@@ -402,7 +403,7 @@ func (s *session) close(ctx context.Context, err error) error {
 		if seam := s.input.seam(); seam != "" {
 			s.note("%s", seam)
 		}
-		return cmp.Or(s.input.failure(), s.inputPipe.failure(), s.inputFile.failure(), errOver)
+		return cmp.Or(s.input.failure(), s.inputPipe.failure(), s.inputFile.failure(), s.seekable.failure(), errOver)
 	}
 	return errOver
 }
@@ -545,8 +546,11 @@ func (s *session) tellOfHolders(m message.AwaitsHolders) {
 	if m.More > 0 {
 		names = append(names, fmt.Sprintf("and %d more", m.More))
 	}
-	s.job.Say("the job's first process has ended, and the job waits for what still holds its output: " + strings.Join(names, ", ") +
-		"; a server should get `>/dev/null 2>&1`")
+	what, advice := "holds its output", "get `>/dev/null 2>&1`"
+	if m.OnlyFiles {
+		what, advice = "writes its files", "write only to /tmp or /dev/null"
+	}
+	s.job.Say(fmt.Sprintf("the job's first process has ended, and the job waits for what still %s: %s; a server should %s", what, strings.Join(names, ", "), advice))
 }
 
 func (s *session) showWait(waits bool, what string) {
@@ -586,6 +590,7 @@ func (s *session) exit(ctx context.Context, m message.Exited) {
 	}
 	s.end = new(m)
 	s.inputPipe.finish(m.Input)
+	s.onInput.use(func() { s.seekable.finish(m.Input) })
 	s.moveOffset(ctx, message.MoveOffset{Own: m.Input}) // now, since the copying of its files may fail
 	if m.Signal == int(syscall.SIGKILL) && s.killedFor != 0 {
 		m.Signal = int(s.killedFor)
