@@ -6,7 +6,7 @@
 ROOTFS has gcc, git, make and ninja for riscv64, and QEMU is a static qemu-riscv64. It needs root and Debian's gcc-12-source.
 SCALE is the part of the day that runs beside the builds. After each step every object must equal qemu-user's.
 """
-import glob, hashlib, json, os, shutil, signal, subprocess, sys, threading, time
+import glob, hashlib, json, os, signal, subprocess, sys, threading, time
 
 rookery, rootfs, qemu, work = map(os.path.abspath, sys.argv[1:5])
 kernels, scale = (sys.argv[5:] + ["256", "1"][len(sys.argv[5:]):])[:2]
@@ -114,6 +114,5 @@ try:
     print(down_and_up())
 finally:
     done.set()
-    day and day.kill()
+    day and (day.kill(), day.wait())
     command("down", check=False)
-shutil.rmtree(work + "/chip")
