@@ -12,4 +12,4 @@
 
 **Cost** A command whose store has notes reads its table of mounts. A job cannot rename the directories above such a mount.
 
-**Left** The server finds such a key by its path, so it misses one on a mount that only the client's namespace has.
+**Left** The server finds such a key by its path, so it misses one on a mount beneath the folder that only the client's namespace has.

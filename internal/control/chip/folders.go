@@ -41,6 +41,7 @@ type SharedFolder struct {
 // job has the folder. So does a background server from outside, or if the host's has other rights than this process.
 // This process does it only if the job ends with it, or its host has been lost.
 func (c *Chip) ShareFolder(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
+	o.Limits.Meet(dir, ownFolders{})
 	shared, err := SharedFolder{}, errOtherAccount
 	if !c.IsOutside() && !c.OwnerServes {
 		shared, err = c.shareWithServer(ctx, &handover{chip: c, dir: dir, offer: o}, report)

@@ -201,6 +201,9 @@ func (g *gateway) find(name foldermsg.Folder) *folder {
 // open finds or makes a folder.
 func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 	if f := g.find(name); f != nil {
+		if top := g.files.Look(f.top); top != nil && g.recognise(f, &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR}) == (node.Name{}) {
+			g.inodes.Set(top.key(), &inodeName{f.top}) // a file of another disk has had its id meanwhile
+		}
 		return f
 	}
 	g.lastNumber++

@@ -47,3 +47,18 @@ func TestANewFileNeverHasTheNumberOfOneThatIsOpen(t *testing.T) {
 		})
 	}
 }
+
+func TestAFoldersTopIsFoundAgainAfterAFileHasHadItsID(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.wantText(2, "/a/f", "old")
+		c.host.write("other", "of another disk")
+		c.host.find("other").inode = c.host.find(".").inode
+		c.check()
+		c.wantText(2, "/a/other", "of another disk")
+
+		c.host.put("other", nil)
+		c.host.write("third", "new")
+		c.mount(s, "/b", false)
+		c.wantText(2, "/b/third", "new")
+	})
+}

@@ -66,6 +66,21 @@ func farMount(table, path string) (device uint64, near string) {
 	return device, near
 }
 
+// Meet hides the FarKeys on the file system of an open folder. Its server may have other mounts than this process, and miss them.
+func (l *Limits) Meet(top *os.File, own OwnFolders) {
+	if len(l.FarKeys) == 0 {
+		return
+	}
+	st, _ := statAt(int(top.Fd()), "") // its server tells of a folder that cannot be looked at
+	var found Limits
+	for _, key := range l.FarKeys {
+		if key.Device == st.device && own.IsKey(key.Path) {
+			found.Hide(key.Path)
+		}
+	}
+	l.Add(found)
+}
+
 // meet hides the keys on the file system of something that has just been found.
 func (g *guard) meet(st status) {
 	for _, path := range g.farKeys[st.device] {
