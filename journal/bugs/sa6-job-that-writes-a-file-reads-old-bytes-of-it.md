@@ -18,3 +18,6 @@
 **Cost** The first call that uses such a file after a write of the host's takes two round trips, and the file's writers wait for one.
 
 **Left** Loads from a mapping make no call, so they can lag for as long as a job writes the file without rest.
+
+**A fault of this fix** The pause that it adds to an inode has a queue of tasks, and the inode could still be saved by itself. A checkpoint just then would have held a second copy of the kernel. One seed of `TestAnAlteredClientHarmsNobodyElse` showed it before it was released.
+`TestSettledKnowsEveryWaitInARecord` now lists every way from such a record to a task.

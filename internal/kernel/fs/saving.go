@@ -13,7 +13,7 @@ import (
 // Inodes, shards and slots are on shelves, so that a checkpoint writes only those that have changed.
 
 func (in *inode) Settled() bool {
-	return !in.line.Busy() && !in.ownershipBusy()
+	return !in.line.Busy() && !in.ownershipBusy() && (in.live == nil || in.live.pause == nil)
 }
 
 func (sl *slot) Settled() bool { return sl.claims == 0 && !sl.line.Busy() }
