@@ -1,11 +1,13 @@
 package client
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path"
 	"sync"
+	"syscall"
 )
 
 // A seekableInput is a stdin that is a block device or a file of /proc. It is read ahead, since one of /proc/sys gives its text only to a
@@ -73,7 +75,7 @@ func (s *seekableInput) finish(position int64) {
 	}
 	if s.conflict = unread > s.end-s.begin || s.offset() != s.end; !s.conflict {
 		now, err := s.file.Seek(-unread, io.SeekCurrent)
-		s.conflict = err != nil || now != s.end-unread
+		s.conflict = (err != nil || now != s.end-unread) && !errors.Is(err, syscall.ESRCH) // nobody can read the rest of a process that has gone
 	}
 }
 

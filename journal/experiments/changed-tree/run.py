@@ -83,6 +83,10 @@ def gateways():
     return known
 
 
+def state_changes():
+    return json.loads(command("status", "--json"))["counters"]["state_changes"]
+
+
 def down_and_up():
     began = time.time()
     command("down")
@@ -104,12 +108,13 @@ threading.Thread(target=carry_the_day, daemon=True).start()
 try:
     time.sleep(30 * float(scale))
     for i, step in enumerate(STEPS):
-        began = time.time()
+        began, changes = time.time(), state_changes()
         job = command("exec", "--detach", "--dir", "tree", "--", "sh", "-ec", step, stdin=subprocess.DEVNULL).strip()
         time.sleep(1 if "checkout" in step else 8)
         fault = down_and_up() if i in (2, 4) else kill_gateway()
         got = command("attach", job, stdin=subprocess.DEVNULL), objects("tree")
-        print(f"rookery: {step}: {time.time() - began:.0f} s, {fault}: {'equal' if got == wanted[i] else 'WRONG'}", flush=True)
+        rate = (state_changes() - changes) / (time.time() - began) / 1e6
+        print(f"rookery: {step}: {time.time() - began:.0f} s, {rate:.2f} million changes a second, {fault}: {'equal' if got == wanted[i] else 'WRONG'}", flush=True)
         assert got == wanted[i]
     print(down_and_up())
 finally:
