@@ -232,3 +232,36 @@ An id has its file in [bugs/](bugs/README.md), which names its test.
 - With half of the host's time stolen the day still collapses, and its first seconds have its longest waits ([the cliff](the-cliff.md)).
 - `wait4` sorts all tracees at each call, so `TestEndedTraceesCountAgainstTheirTracer` takes 226 s of CPU.
 - The rows of [the second tester's table](trying-to-break-0.4.md#after-77dde77d) that say "Open".
+
+## Left by the fixes of c3ad71be's bugs
+Those that have a script are in [test/open](../test/open/README.md). These have none. Each is in the file of its bug, and none has been tried further.
+
+| of | what is left |
+|---|---|
+| sa9 | An append of over 256 KiB can be split if the file is mapped or written in place meanwhile, and one of over 16 MiB always can |
+| sa6 | Loads through a mapping can lag while a job writes that file without rest |
+| sa12 | In an append-only directory the host sees the name of an `O_TMPFILE` before its bytes |
+| za5 | Without fanotify, as in most containers, each input and lock takes a `stat` of every cached file. With 20,000, one script that had taken 160 s had not ended after 700 s, on a crowded host |
+| ya11 | A replay that seeks a second link waits for as long as the host keeps changing names. A link outside the folder is not sought |
+| ra1 | Other jobs wait for a folder that a job with a lock in doubt can write, and are not told for whom. `kill` right after `up` can then take 15 s. A renamed state folder kills the holders of locks |
+| ya14 | A deadlock with two stretches on the host, or through a standard stream's lock, is not found |
+| sa3 | While a compile server's own job runs, only that hears of a refusal. A `riscv64` command never does |
+| sa10, ya7 | An idle leftover bars a `--mount` of a fresh checkout at its path, until `kill` ends it. While a path's home is blocked, a job starts without its claim, and says so. A leftover waits for ever in a folder that was replaced while the chip was down |
+| ya20 | Under `riscv64` a child that sleeps past the patience is killed with a message, and the status is the program's |
+| ya16 | 500 round trips between guests through a FIFO in the host's tree take 7.9 s, and took under 0.01 s |
+| ya15 | A host's program that locks a descriptor which its guest has locked, or a file that only the chip has, excludes nobody |
+| va15, va17 | An earlier client that `/proc` hides, as on another machine, is not stopped |
+| nc3 | An archive names no machine, so a cloned disk passes for the folder of carried changes |
+| ya13 | Two files with one number pass for one if they agree in mode, size and times, or are in two folders of a job |
+| ya8 | A key that has never been used with the store can be read. By reading, so can one on a FUSE mount that only the client has |
+| za6, pa14 | `fchmod` of a read-only descriptor on overlayfs goes by any name. The host's mounts are not in a job's `mountinfo` |
+| ta4, ta6 | A host that starts while no drained one answers takes jobs until `drain` reaches it. An old chip with every kernel full of jobs cannot be upgraded until one is collected |
+| qa1 | Two controllers that preside across a one-way cut could tell different pools in turn |
+
+These were seen or suspected by the models that tested c3ad71be and those fixes:
+- A derived directory with no rights still allows `mkdirat` and `openat`. An inotify watch and an `mq_notify` outlive a revoke.
+- With `--cwd` in an image or `/tmp`, `./prog` runs the host's riscv64 file of that name.
+- `top -bn1` ends with 1 and no word. A job of three SQLite writers had not ended after 95 to 215 s on crowded cores.
+- If a follower dies at an upgrade's commit, the leader ignores Ctrl-C until TCP gives up. Carried changes that belong to no job have no owner.
+- A `down` that is suspended while the kernels rest holds them still for up to five minutes.
+- If a leftover's subfolder is moved while the chip is down, the next job in its parent takes 12 s.
