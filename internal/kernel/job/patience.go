@@ -44,7 +44,7 @@ func (p *patience) spend(pause int64, c conduct, soonest int64) {
 	}
 }
 
-// wentOnWork reports whether most of it has.
-func (p *patience) wentOnWork() bool { return p.onWork > p.spent/2 }
+// wentOnWork reports whether it has all been spent, and most of it on work.
+func (p *patience) wentOnWork() bool { return p.spent >= busyPatience && p.onWork > p.spent/2 }
 
 func (p *patience) isOut() bool { return p.spent >= busyPatience || p.idle >= idlePatience }
