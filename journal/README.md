@@ -31,6 +31,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [noticing-failure.md](noticing-failure.md): noticing a failure with no heartbeats, and without causing one.
 - [recovery.md](recovery.md): recovering a lost quorum with Raft's own machinery.
 - [rehearsals.md](rehearsals.md): replaying every log in tests, and a stop that leaves nothing to replay.
+- [a-tree-that-changes.md](a-tree-that-changes.md): a checkout, two builds and their rebuilds, beside the day and through faults.
 - [salvage.md](salvage.md): reading the jobs' files from a chip that cannot start.
 - [rot-beneath-mappings.md](rot-beneath-mappings.md): seeing that Linux has read a mapped page again.
 - [lost-files.md](lost-files.md): a used file of which every copy is lost.
