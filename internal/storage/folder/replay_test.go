@@ -344,10 +344,14 @@ func TestAReplayFindsAFileUnderALinkThatNoChangeNames(t *testing.T) {
 }
 
 func TestASearchFindsALinkThatMovesIntoADirectoryWhichItHasRead(t *testing.T) {
-	g := serving(t, "mkdir -p read/deep ../unread; echo old >read/link")
+	g := newGateway(t, "mkdir -p read/deep ../unread; echo old >read/link")
+	top, err := systems{}.open(unix.AT_FDCWD, g.dir)
+	g.check(err)
+	defer top.close()
+	idle := &server{top: top, systems: systems{}, guard: newGuard(markedFolders{})}
 	id, sought := g.target("read/link").Seen.ID, new(replayedFile)
 	g.host("mv read/link ../unread")
-	search := g.share.server.newLinkSearch(map[foldermsg.FileID]*replayedFile{id: sought})
+	search := idle.newLinkSearch(map[foldermsg.FileID]*replayedFile{id: sought})
 	g.check(search.pass())
 	g.host("mv ../unread read/deep")
 	g.check(search.finish(t.Context()))
