@@ -17,3 +17,14 @@ It ran at f730e559, on 256 kernels beside the whole day, on 32 EPYC cores that a
 Two earlier runs, on 16 and 256 kernels, were equal too. The last step may have ended before its kill.
 
 **A checkout is the slow step:** 19 ms a file beside the day, where qemu-user takes 0.3 ms. It was not timed with no kill, nor at c3ad71be.
+
+## What the fixes cost the number
+
+c3ad71be and f91379bc ran in turn, three times each, on 32 EPYC cores that ran nothing else and waited under 1 s in each run. Thousands of compile jobs an hour:
+
+| workload | c3ad71be | f91379bc |
+|---|---|---|
+| `workday` | 87.3, 92.7, 89.0 | 87.1, 85.6, 96.3 |
+| `build` | 142.6, 142.2, 140.8 | 142.7, 139.6, 149.2 |
+
+The ranges overlap, so three runs show neither a cost nor a gain. Every run made all of the day. A pair of warm-ups on a noisy host gave 44.5 and 67.8.

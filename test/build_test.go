@@ -1,6 +1,8 @@
 package test
 
 import (
+	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -82,13 +84,29 @@ func TestThreadsSpreadWhereCoresAreFree(t *testing.T) {
 	expectXZToSpread(t, 0.1)
 }
 
+// expectXZToSpread always checks the outputs. Where xz ran is judged only if the host's cores were its own: threads are
+// rightly gathered when a hypervisor gives those cores to another machine.
 func expectXZToSpread(t *testing.T, scale float64) {
+	workedBefore, stolenBefore := hostTicks(t)
 	figures := runALittle(t, "threads", scale)
-	if !slices.ContainsFunc(figures, func(f bench.Figure) bool {
+	if slices.ContainsFunc(figures, func(f bench.Figure) bool {
 		return f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value >= 8
 	}) {
-		t.Errorf("xz did not run on 8 of the 16 kernels: %v", figures)
+		return
 	}
+	worked, stolen := hostTicks(t)
+	if worked, stolen = worked-workedBefore, stolen-stolenBefore; stolen > worked/10 {
+		t.Skipf("xz did not spread, but the cores were not free: a hypervisor took %d ticks, beside %d of work", stolen, worked)
+	}
+	t.Errorf("xz did not run on 8 of the 16 kernels, with %d ticks stolen and %d of work: %v", stolen, worked, figures)
+}
+
+// hostTicks returns how long the host's cores have run programs and Linux, and how long a hypervisor has kept them waiting.
+func hostTicks(t *testing.T) (worked, stolen uint64) {
+	var user, nice, system, other uint64
+	stat := string(must(os.ReadFile("/proc/stat"))(t))
+	must(fmt.Sscanf(stat, "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &other, &other, &other, &other, &stolen))(t)
+	return user + nice + system, stolen
 }
 
 // TestBuild builds Lua on 16 kernels: the work must be spread, and a second make have nothing to do.

@@ -17,3 +17,17 @@ if the kernels that they wait for get no core (`sched/spread.go`), as the design
 **Test.** `TestWorkloads/threads`. It also passed 5 of 5 on two cores.
 
 **Cost.** `./test.sh` takes about 15 s longer.
+
+## Again, on a machine whose cores were stolen
+
+**How it showed.** At f91379bc, `TestThreadsSpreadWhereCoresAreFree` ran on 5 kernels, with 16 cores to itself. xz took 3.9 s, and its output was right.
+The hypervisor took about 15% of the cores while that `./test.sh` ran. What it took during this one test was not measured, so the cause is likely and not proved.
+
+**Not a regression, as far as four runs each can tell.** Afterwards xz ran on 16, 16, 16 and 16 kernels at c3ad71be, and on 16, 16, 16 and 15 at f91379bc.
+
+**Fix.** The test checks its premise. If xz does not spread, and /proc/stat says that over a tenth as much time was stolen as was worked, it is skipped and says so.
+Otherwise it fails, with both numbers. Its outputs are checked in any case. `TestTheWorkloadOfThreads` shares that rule.
+
+**What that gives up.** On a machine that is always robbed so, a scheduler that never spreads threads would show as a skip.
+
+**Lost.** Trying again until it spreads would hide a scheduler that spreads only by luck, on every machine.
