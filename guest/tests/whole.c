@@ -121,3 +121,51 @@ CHIP_CASE(a_read_through_copies_sees_one_write) {
     }
     for (int n = 0; n < COUNT(readers); n++) EXITS(readers[n], 0);
 }
+
+enum { CHUNKS = 3, ROUNDS = 6 };
+
+/* Until it is killed, writes equal pairs of words across the edges of a long read's chunks. */
+static void write_pairs(void) {
+    for (uint64_t n = 1;; n++) CHECK_EQ(pwrite(file, ((uint64_t[]){n, n}), 16, (1 + n % (CHUNKS - 1)) * LARGEST - 8), 16);
+}
+
+static void read_pairs(int own) {
+    uint64_t *got = private_memory(size);
+    if (own) file = OK(open("file", O_RDONLY));
+    for (int turn = 0; turn < ROUNDS; turn++) {
+        struct iovec halves[] = {{got, 1000}, {got + 125, size - 1000}};
+        if (own) OK(lseek(file, 0, SEEK_SET));
+        CHECK_EQ(own ? readv(file, halves, 2) : pread(file, got, size, 0), size);
+        if (own) CHECK_EQ(lseek(file, 0, SEEK_CUR), size);
+        for (long edge = LARGEST / 8; edge < size / 8; edge += LARGEST / 8) CHECK_EQ(got[edge - 1], got[edge]);
+    }
+}
+
+CHIP_CASE(a_long_read_sees_all_of_a_short_write_or_none) {
+    size = CHUNKS * LARGEST;
+    file = OK(open("file", O_RDWR | O_CREAT | O_TRUNC, 0600));
+    OK(ftruncate(file, size));
+    pid_t writer = CHILD(1, write_pairs());
+    pid_t readers[] = {CHILD(2, read_pairs(0)), CHILD(3, read_pairs(1)), CHILD(0, read_pairs(1))};
+    for (int n = 0; n < COUNT(readers); n++) EXITS(readers[n], 0);
+    OK(kill(writer, SIGKILL));
+    OK(waitpid(writer, NULL, 0));
+    CHECK_EQ(pwrite(file, "", 1, 0), 1); /* no reader has kept the file */
+}
+
+CHIP_CASE(a_long_read_comes_before_a_truncate_or_after_it) {
+    size = CHUNKS * LARGEST;
+    char *got = private_memory(size);
+    file = OK(open("file", O_RDWR | O_CREAT | O_TRUNC, 0600));
+    pid_t cutter = CHILD(1, for (;;) OK(ftruncate(file, size)), usleep(300), OK(ftruncate(file, 0)));
+    on_cpu(2);
+    for (int whole = 0, turn = 0; whole < ROUNDS && turn < 100 * ROUNDS; turn++) {
+        OK(lseek(file, 0, SEEK_SET));
+        long count = OK(read(file, got, size));
+        CHECK_EQ(count % size, 0);
+        CHECK_EQ(lseek(file, 0, SEEK_CUR), count);
+        whole += count > 0;
+    }
+    OK(kill(cutter, SIGKILL));
+    OK(waitpid(cutter, NULL, 0));
+}

@@ -61,6 +61,8 @@ type Call struct {
 	Limit SizeLimit
 	// Series is for an Excluder.
 	Series Series
+	// Version is for a Read to set, if it is one of a series and others can change the file.
+	Version *Version
 	// Caller is who reads or writes. It is zero for the kernel itself.
 	Caller Caller
 	// These tell Map that the mapping is MAP_SHARED, and that it is so and is writable or could be made so.

@@ -103,6 +103,7 @@ type Read struct {
 	Tentative Tentative // as in Call
 	Hold      bool      // the answer may be Held
 	Series    Series    // if it has a Rest, or the Read has Hold, the answer may be Unfinished
+	Origin    *Origin   // if it is not nil, the answer may be ErrOverwritten
 
 	transfer transfer
 	long     bool // it has taken so much that it is probably a part of a long stream
@@ -139,6 +140,8 @@ type Data struct {
 	Held bool
 	// Next is the description's offset after the Read.
 	Next int64
+	// Origin is for the later Reads of a series, or nil.
+	Origin *Origin
 }
 
 // Apply implements Operation.
@@ -148,12 +151,18 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	var data []byte
+	var origin *Origin
 	var err error
 	if r.Size > 0 {
 		x.call.Caller, x.call.Faults, x.call.Hold, x.call.Tentative = r.Caller, r.Faults, r.Hold, r.Tentative
-		x.call.Series.Later = r.Series.Later
+		x.call.Series = r.Series
 		if data, err = r.take(t, d); err == node.ErrWait {
 			return nil, err
+		}
+		if v := x.call.Version; v != nil && r.Origin != nil && !r.Origin.isOf(*v) {
+			return nil, r.startAgain(t, d)
+		} else if v != nil && !r.Series.Later {
+			origin = &Origin{x.call.Offset, *v}
 		}
 		x.advance(t, len(data))
 		r.long = len(data) >= abi.PIPE_BUF/2
@@ -173,7 +182,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	held := r.Hold && len(data) > 0 && !endless
 	if _, shared := d.File().(HostShared); r.Series.ID.Serial != 0 && !shared { // the host must see each chunk move the offset
 		if x.endInSeries(t, d, r.Series.ID, len(data) > 0, held || !endless && r.Series.Rest > 0 && len(data) == r.Size) {
-			return Data{Bytes: data, Sized: true, Unfinished: true, Next: d.Offset}, nil
+			return Data{Bytes: data, Sized: true, Unfinished: true, Next: d.Offset, Origin: origin}, nil
 		}
 	}
 	stream, ok := d.File().(Awaiter)
@@ -185,7 +194,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	_, sized := d.File().(Sized)
-	return Data{Bytes: data, Sized: sized, Held: held, Next: d.Offset}, nil
+	return Data{Bytes: data, Sized: sized, Held: held, Next: d.Offset, Origin: origin}, nil
 }
 
 // PutBack is the Operation that undoes the end of a Read, whose bytes the caller could not store. It fails with EFAULT

@@ -5,7 +5,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Unfinished)(nil), ReleaseOffset{}) }
+func init() { codec.Register((*Unfinished)(nil), ReleaseOffset{}, ErrOverwritten) }
 
 // A Series is the Reads or Writes that one call is made of. The zero Series is a call that needs only one.
 //
@@ -33,6 +33,36 @@ type Unfinished struct {
 	Offset int64
 	Home   node.ID
 	End    node.Notice
+}
+
+// A Version says of which state of a file some bytes are. Appends leave it alone, since they change none that could have been read.
+type Version struct {
+	File node.Name
+	// Overwrites is odd if the state is in doubt, and then matches no other.
+	Overwrites uint32
+}
+
+// An Origin is where the first Read of a series was, and what it read.
+type Origin struct {
+	Offset  int64
+	Version Version
+}
+
+func (o *Origin) isOf(v Version) bool { return v == o.Version && v.Overwrites%2 == 0 }
+
+// ErrOverwritten says that a Read's bytes would not fit those of its Origin. The series goes on, from there.
+const ErrOverwritten = overwritten(0)
+
+type overwritten uint8
+
+func (overwritten) Error() string { return "the file has changed since the first part of the read" }
+
+// startAgain ends a later Read of a series with ErrOverwritten.
+func (r *Read) startAgain(t *node.Task, d *Description) error {
+	if heldPart.Of(t.Node).bySeries[r.Series.ID] != nil {
+		d.Offset = r.Origin.Offset
+	}
+	return ErrOverwritten
 }
 
 // heldOffsets has a task for each series that keeps an offset here. The task does nothing but have the turn.

@@ -176,7 +176,7 @@ func (r *catchUpFile) awaitEdits(t *node.Task) error {
 		return err
 	}
 	s.endTurn(t, name, in)
-	if long := s.longWrites[name]; long != nil {
+	if long := s.longWrites[name]; long != nil && !long.reads {
 		return long.waiters.Wait(t)
 	}
 	return nil

@@ -18,6 +18,8 @@ type Attributes struct {
 	Mode, Links, UID, GID uint32
 	Size                  int64
 	Atime, Mtime, Ctime   int64
+	// Overwrites grows with each call that changes or removes bytes, and is odd during it (long.go).
+	Overwrites uint32
 	// Moved is when a name of it was last changed or removed, by Now, or 0 (trails.go).
 	Moved int64
 	// Far is kept only in live folders.
@@ -237,6 +239,7 @@ func (s *state) alone(name node.Name) *inode {
 }
 
 func (s *state) endTurn(t *node.Task, name node.Name, in *inode) {
+	in.Overwrites += in.Overwrites % 2
 	in.line.Unlock(t)
 	s.reap(t.Node, name, in)
 }

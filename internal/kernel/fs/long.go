@@ -9,12 +9,19 @@ import (
 // not reads. The chunks themselves take the file and give it back, so that costs no message.
 //
 // Invariant: between two chunks of a write, no other call changes the file's size or writes to it.
+//
+// A read of that length takes nothing, and each of its chunks comes with the file's Overwrites. Only if those differ does it take the
+// file, and begin again.
 
-func init() { codec.Register(endSeries{}) }
+func init() { codec.Register(endSeries{}, KeepWritersOut{}) }
 
-// A longWrite is a write between two chunks, at the file's home.
+// inDoubt is a count of Overwrites that matches no other.
+const inDoubt = 1
+
+// A longWrite is a write between two chunks, at the file's home, or a read that has begun again.
 type longWrite struct {
 	series  node.Name
+	reads   bool
 	waiters node.Queue
 }
 
@@ -59,3 +66,38 @@ func (e endSeries) Deliver(n *node.Node, _ node.ID) {
 		long.waiters.WakeAll()
 	}
 }
+
+// isOverwrittenBy reports whether an edit changes or removes bytes that the file has.
+func (in *inode) isOverwrittenBy(e Edit) bool {
+	switch e := e.(type) {
+	case *write:
+		return !e.Append && e.Offset < in.Size
+	case Resize:
+		return !e.GrowOnly && e.Size < in.Size
+	case PunchHole:
+		return e.Start < in.Size
+	}
+	return false
+}
+
+// KeepWritersOut is the request, at the file's home, that takes it for a series of reads. End must follow.
+type KeepWritersOut struct{ File, Series node.Name }
+
+// Serve implements node.Request.
+func (r KeepWritersOut) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node)
+	if in := s.inodes.Get(r.File); in != nil { // an edit that has begun ends first
+		if err := in.line.Lock(t); err != nil {
+			return nil, err
+		}
+		s.endTurn(t, r.File, in)
+	}
+	if long := s.longWrites[r.File]; long != nil {
+		return nil, long.waiters.Wait(t)
+	}
+	s.longWrites[r.File] = &longWrite{series: r.Series, reads: true}
+	return nil, nil
+}
+
+// End gives the file back.
+func (r KeepWritersOut) End(n *node.Node) { n.Tell(r.File.Home, endSeries(r)) }

@@ -52,7 +52,11 @@ func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	} else if v := &f.opened.Volume; v.readsAppends(c.Flags) {
 		return node.Do[[]byte](t, &c.Ask, v.Anchor, &readAppended{f.opened.Inode, c.Offset, size})
 	}
-	return part.Of(t.Node).read(t, c, f.opened.Node, size)
+	data, overwrites, err := part.Of(t.Node).read(t, c, f.opened.Node, size)
+	if err == nil && (c.Series.Later || c.Series.Rest > 0 && len(data) == size) && f.opened.Volume.writable() {
+		c.Version = &caps.Version{File: f.opened.Inode, Overwrites: overwrites}
+	}
+	return data, err
 }
 
 // Peek implements caps.Peeker, for a few bytes of a file that is homed here.
@@ -80,43 +84,47 @@ func (f *regular) Trace(n *node.Node, into *footprint.Footprint) {
 // it has the home read, which a busy writer cannot starve.
 //
 // Invariant: all the bytes are taken in one step, so no write falls between them.
-func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, error) {
+func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) (_ []byte, overwrites uint32, _ error) {
 	wanted, streams := size, false
 	if !c.Ask.Begun() {
 		if err := file.Volume.checkIndex(t.Node); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if content, ok := s.contents[file.Inode]; ok && file.Volume.writable() {
-			return window(content, c.Offset, size), nil
+			return window(content, c.Offset, size), inDoubt, nil
 		}
 		a, ok := s.peekAsForRead(t.Node, file)
 		if a.Restless {
 			if data, has := s.excerptOf(file.Inode).read(&file.Ref, c.Offset, size); has {
-				return data, nil
+				return data, inDoubt, nil
 			}
 		} else if st := s.streamFor(t.Node, file.Inode, &a, c.Offset, size); st != nil {
 			data, missing, err := s.readStream(t, st, file.Ref, a.Size, size)
 			if missing == 0 {
-				return data, err
+				return data, a.Overwrites, err
 			}
 			wanted, streams = missing, true
 		} else if ok && !a.Unfetched && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
 			err := awaitCopies(t, c, &a, size)
 			if err == nil {
-				return s.readHere(t, &a, s.inodes.Look(file.Inode), c.Offset, size)
+				data, err := s.readHere(t, &a, s.inodes.Look(file.Inode), c.Offset, size)
+				return data, a.Overwrites, err
 			} else if err == node.ErrWait {
-				return nil, err
+				return nil, 0, err
 			}
 		}
 	}
 	g, err := s.askGrant(t, &c.Ask, &fetchAttributes{File: file.Ref, Want: wantContent, Offset: c.Offset, Size: wanted, Stretch: streams})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
+	}
+	if overwrites = g.Attributes.Overwrites; g.Attributes.Restless { // an excerpt may be older than the grant
+		overwrites = inDoubt
 	}
 	if g.Content != nil {
-		return window(g.Content, c.Offset, size), nil
+		return window(g.Content, c.Offset, size), overwrites, nil
 	}
-	return window(g.Data, 0, size), nil
+	return window(g.Data, 0, size), overwrites, nil
 }
 
 // awaitCopies returns nil if this kernel is the file's home, or has every page of a read. It fetches them in order. If one

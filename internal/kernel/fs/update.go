@@ -162,6 +162,9 @@ func (r *update) Serve(t *node.Task) (any, error) {
 	if first := r.admit(n, in); first != nil {
 		return r.yieldTo(t, in, n.ID, first)
 	}
+	if in.isOverwrittenBy(r.Edit) {
+		in.Overwrites |= 1
+	}
 	if err := r.recall(t, in); err != nil {
 		return nil, s.failTurn(t, r.File.Inode, in, err)
 	}

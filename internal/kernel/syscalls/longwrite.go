@@ -1,7 +1,6 @@
 package syscalls
 
 import (
-	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
@@ -37,15 +36,15 @@ func (l *longWrite) end(c *Call) {
 // endLong returns the result of a write that has stopped early, once the description's offset is free.
 func (x *transfer) endLong(c *Call) (uint64, error) {
 	if x.long.holdsOffset {
-		return x.releaseOffset(c, x.long.id)
+		return x.releaseOffset(c, x.long.id, nil)
 	}
 	return uint64(x.done), nil
 }
 
 // releaseOffset ends a series early, and returns the call's result.
-func (x *transfer) releaseOffset(c *Call, series node.Name) (uint64, error) {
+func (x *transfer) releaseOffset(c *Call, series node.Name, failure error) (uint64, error) {
 	if err := c.Ask.Do(c.Task, x.cap.Where(c.Node), x.cap.Route(c.Node, caps.ReleaseOffset{Cap: x.cap, Series: series})); err != nil {
 		return 0, err
 	}
-	return partial(x.done, abi.EFAULT) // only a read that could store nothing has a series and no bytes
+	return partial(x.done, failure)
 }

@@ -80,13 +80,18 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 			if x.long != nil && x.long.ended {
 				return x.endLong(c)
 			} else if x.reading.ended {
-				return x.releaseOffset(c, x.reading.id)
+				return x.releaseOffset(c, x.reading.id, x.reading.failure)
 			}
 			count, more, err := move(c, x)
 			if err == node.ErrWait {
 				return 0, err
+			} else if err == caps.ErrOverwritten {
+				x.readAgain(c)
+				continue
+			} else if !more {
+				x.reading.letWritersIn(c)
 			}
-			if err == abi.EFAULT && x.done == 0 && !c.Ask.Begun() && !x.delivery.failed() {
+			if err == abi.EFAULT && x.done == 0 && x.reading.alone == nil && !c.Ask.Begun() && !x.delivery.failed() {
 				late := need == caps.MayRead && x.left[0].addr < vm.Top
 				x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: abi.EFAULT, Flags: x.flags, Late: late}
 				if x.left[0].addr < vm.Top && x.at.Offset+int64(x.left.size(abi.MAX_RW_COUNT)) < 0 {
@@ -102,7 +107,7 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 				x.long.end(c)
 				continue
 			} else if !more && x.reading.holdsOffset {
-				x.reading.ended, c.Ask = true, node.Ask{}
+				x.reading.ended, x.reading.failure, c.Ask = true, err, node.Ask{}
 				continue
 			} else if len(x.data) > 0 && c.cutShort(x.done, err) {
 				return uint64(x.done), errCutShort
@@ -249,6 +254,9 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 
 // take reads no more from the file than the guest has room for, so a bad address loses nothing.
 func (x *transfer) take(c *Call) error {
+	if err := x.reading.awaitFile(c); err != nil {
+		return err
+	}
 	if x.exposed && (x.cap.Rights.Has(caps.MayMap) || x.done > 0) { // a stream is read in one chunk
 		if err := c.holdOpen(x.cap); err != nil {
 			return err
@@ -265,7 +273,7 @@ func (x *transfer) take(c *Call) error {
 	}
 	hold = hold && !x.left.takesAtOnce(c, min(x.room, caps.OnLoan(c.Node, x.cap)))
 	faults := x.doomed || x.room < x.left.size(caps.MaxTransfer)
-	read := caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Vector: x.vector, Faults: faults, Hold: hold, Series: x.readSeries(c)}
+	read := caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Vector: x.vector, Faults: faults, Hold: hold, Series: x.readSeries(c), Origin: x.reading.origin}
 	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, read))
 	if err == abi.EKEYREVOKED {
 		x.cap.NoteRevoked(c.Node)
@@ -275,6 +283,7 @@ func (x *transfer) take(c *Call) error {
 	if err != nil {
 		return err
 	}
+	x.noteOrigin(&data)
 	x.left.scatter(c, data.Bytes)
 	count := len(data.Bytes)
 	x.delivery.begin(count, data.Held)

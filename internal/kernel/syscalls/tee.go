@@ -81,5 +81,5 @@ func (s *vmspliceState) read(c *Call) (uint64, error) {
 		}
 		s.done, s.reading.ended = count, true
 	}
-	return s.releaseOffset(c, s.reading.id)
+	return s.releaseOffset(c, s.reading.id, abi.EFAULT)
 }
