@@ -17,7 +17,7 @@ const (
 	longestUsual = 250 * millisecond
 	// An instance that has been silent, and has not been asked for so long, may have come back unnoticed.
 	silenceLasts = second
-	// longestRest is the most between two rounds.
+	// longestRest is the most between two rounds, on a host that is not late.
 	longestRest = 100 * millisecond
 )
 
@@ -123,7 +123,7 @@ func (g *Gate) isUncovered(kernel int) bool { return g.covers[kernel] == uncover
 
 func (g *Gate) ask(instance int, kind flushKind) {
 	p := &g.parties[instance]
-	if g.now-p.askedAt > silenceLasts {
+	if p.silentSince != 0 && g.now-p.askedAt > g.allow(silenceLasts) {
 		p.silentSince = 0
 	}
 	if p.askedAt = g.now; p.silentSince == 0 {
@@ -196,7 +196,7 @@ func (g *Gate) judge(kernel int) {
 	}
 }
 
-func (g *Gate) patience(timeout int64) int64 { return g.cfg.Host.Stretch(timeout) + 2*g.usual }
+func (g *Gate) patience(timeout int64) int64 { return g.allow(timeout) + 2*g.usual }
 
 func (g *Gate) stepFlush() {
 	f := &g.flush
@@ -218,7 +218,7 @@ func (g *Gate) stepFlush() {
 	}
 	g.stepRescue()
 	// A kernel that has a target most likely waits only for the second report of a seat that has been sent entries.
-	if f.rounds == 1 && g.lacksTargets() || g.reached(f.heardAt+min(longestRest, millisecond<<min(f.rounds, 20))) {
+	if f.rounds == 1 && g.lacksTargets() || g.reached(f.heardAt+min(g.allow(longestRest), millisecond<<min(f.rounds, 20))) {
 		f.rounds, f.askedAt, f.heardAt = f.rounds+1, g.now, g.now
 		g.askAll()
 		g.stepFlush()

@@ -22,6 +22,7 @@ const (
 	flushAskTogether                  // the same, to every keeper at once
 	flushMarker                       // to a keeper: I have been asked, and have sent you what you lacked
 	flushReport                       // to the coordinator: all my files have been synced since you asked
+	flushBusy                         // to one who repeats a request: I have it, and its flush has yet to end
 	flushKinds
 )
 

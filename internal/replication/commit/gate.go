@@ -14,11 +14,6 @@ const (
 	never       = math.MaxInt64
 	millisecond = int64(time.Millisecond)
 	second      = int64(time.Second)
-
-	// A ticket that can wait this long is left to a keeper, so that one flush serves the whole chip.
-	leisure = 5 * millisecond
-	// A keeper has requestPatience for such a flush. After that it is asked for none for shunFor.
-	requestPatience, shunFor = 500 * millisecond, 5 * second
 )
 
 // A Ticket stands for all that any kernel had committed when it was taken. It opens when that is stable (G1).
@@ -53,6 +48,8 @@ type GateHost interface {
 	Rescue(RescueOrder)
 	// Stretch lengthens a timeout by the host's lag.
 	Stretch(timeout int64) int64
+	// Crowding is how long another process of the host may have to wait for a core, though this one's timers are on time.
+	Crowding() int64
 }
 
 // LogEnd is where a kernel's log ends on one seat.
@@ -71,8 +68,9 @@ type Gate struct {
 
 	// next is the ticket that Hold gives. No flush has been begun or requested for it.
 	next, opened Ticket
-	// due is when a flush should begin for next, if that has been taken.
-	due int64
+	// due is when a flush should begin for next, if that has been taken, and isAwaited says that a client may be waiting for it.
+	due       int64
+	isAwaited bool
 	// copied lists the kernels that the flush which opened the last ticket covered only by rescue copies.
 	copied []int
 
@@ -84,19 +82,6 @@ type Gate struct {
 
 	coordinator
 	witness
-}
-
-// A request has left a ticket to a keeper.
-type request struct {
-	ticket   Ticket // zero if there is none
-	keeper   int
-	giveUpAt int64
-}
-
-type guest struct {
-	instance int
-	name     FlushName
-	ticket   Ticket
 }
 
 // NewGate returns a Gate with no ticket taken.
@@ -111,14 +96,19 @@ func NewGate(cfg GateConfig) *Gate {
 }
 
 // Hold takes a ticket, whose flush should begin by the time due. Where there are no flushes it is open at once (G4).
-func (g *Gate) Hold(due int64) Ticket {
+func (g *Gate) Hold(due int64) Ticket { return g.hold(due, true) }
+
+// HoldUnawaited is Hold for what no client waits for. On a chip with keepers it opens only once one of them answers.
+func (g *Gate) HoldUnawaited(due int64) Ticket { return g.hold(due, false) }
+
+func (g *Gate) hold(due int64, isAwaited bool) Ticket {
 	if !g.cfg.Mode.Flushes() || failpoint.On(failpoint.NoGate) {
 		return 0
 	}
 	if failpoint.On(failpoint.JoinFlush) && g.flush.ticket != 0 {
 		return g.flush.ticket
 	}
-	g.due = min(g.due, due)
+	g.due, g.isAwaited = min(g.due, due), g.isAwaited || isAwaited
 	return g.next
 }
 
@@ -146,8 +136,9 @@ func (g *Gate) Receive(now int64, from int, f *FlushFrame) {
 	g.now = now
 	switch f.kind {
 	case flushRequest:
-		g.guests = slices.DeleteFunc(g.guests, func(other guest) bool { return other.instance == from })
-		g.guests = append(g.guests, guest{from, f.name, g.Hold(now + f.within)})
+		g.onRequest(from, f)
+	case flushBusy:
+		g.onBusy(from, f.name)
 	case flushStable:
 		if t := Ticket(f.name.Number); f.name.Process == g.cfg.Process && t < g.next {
 			g.open(t, f.copied)
@@ -170,7 +161,7 @@ func (g *Gate) Down(now int64, instance int) {
 	}
 	g.now = now
 	if g.request.ticket != 0 && g.request.keeper == instance {
-		g.request.giveUpAt = now
+		g.request.isReminded, g.request.nextAt = true, now
 	}
 	g.missPeer(instance)
 	g.missParty(instance)
@@ -196,32 +187,21 @@ func (g *Gate) reached(t int64) bool {
 	return g.now >= t
 }
 
+// allow lengthens a timeout for another process by what a question and its answer may wait for cores.
+func (g *Gate) allow(timeout int64) int64 {
+	return g.cfg.Host.Stretch(timeout) + 2*g.cfg.Host.Crowding()
+}
+
 // stepTickets begins or requests a flush for the ticket that has been taken (F1).
 func (g *Gate) stepTickets() {
-	if r := &g.request; r.ticket != 0 && g.reached(r.giveUpAt) {
-		g.shunned[r.keeper-g.cfg.Kernels] = g.now + shunFor
-		g.due, r.ticket = min(g.due, g.now+leisure), 0
-	}
-	if g.due == never {
-		return
-	}
-	keeper := g.cfg.Kernels + slices.IndexFunc(g.shunned, func(until int64) bool { return until <= g.now })
-	mayRequest := keeper >= g.cfg.Kernels && keeper != g.cfg.Self && len(g.guests) == 0 && g.request.ticket == 0 && !g.HasCopies()
-	switch {
-	case mayRequest && g.due-g.now >= leisure:
-		f := FlushFrame{kind: flushRequest, within: g.due - g.now}
-		g.request = request{keeper: keeper, giveUpAt: g.due + g.cfg.Host.Stretch(requestPatience)}
-		g.request.ticket = g.takeNext()
-		f.name = g.nameOf(g.request.ticket)
-		g.cfg.Host.Send(keeper, &f)
-		g.reached(g.request.giveUpAt)
-	case g.flush.ticket == 0 && g.reached(g.due):
+	g.stepRequest()
+	if g.due != never && !g.leaveToKeeper() && g.flush.ticket == 0 && g.reached(g.due) {
 		g.beginFlush(g.takeNext())
 	}
 }
 
 func (g *Gate) takeNext() Ticket {
-	g.next, g.due = g.next+1, never
+	g.next, g.due, g.isAwaited = g.next+1, never, false
 	return g.next - 1
 }
 

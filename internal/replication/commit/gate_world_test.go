@@ -22,6 +22,8 @@ type gateWorld struct {
 	// copies has, by kernel, where the greatest rescue copy ends.
 	copies     map[int]uint64
 	spareHangs bool
+	// crowding is added to the time that each frame takes, and the Gates know of it.
+	crowding int64
 }
 
 const hop, syncTime = millisecond / 10, millisecond
@@ -142,7 +144,7 @@ func (in *gateInstance) Send(to int, f *FlushFrame) {
 	if w.frames++; w.loses() {
 		return
 	}
-	w.after(hop, func() {
+	w.after(hop+w.crowding, func() {
 		var got FlushFrame
 		if !wire.Decode(data, &got) {
 			w.t.Fatalf("%+v cannot be read back", f)
@@ -230,5 +232,7 @@ func (in *gateInstance) Rescue(o RescueOrder) {
 		w.after(syncTime, report)
 	}
 }
+
+func (in *gateInstance) Crowding() int64 { return in.w.crowding }
 
 func (in *gateInstance) Stretch(timeout int64) int64 { return timeout }

@@ -99,7 +99,7 @@ func (g *Gate) errandOf(o *RescueOrder) *errand {
 
 func (g *Gate) order(o RescueOrder) {
 	e := g.errandOf(&o)
-	if isRetry := e.hasFailed || e.flush == g.flush.ticket; !e.isUnderWay && (!isRetry || g.reached(e.at+retryAfter)) {
+	if isRetry := e.hasFailed || e.flush == g.flush.ticket; !e.isUnderWay && (!isRetry || g.reached(e.at+g.allow(retryAfter))) {
 		o.Flush, e.isUnderWay, e.at, e.flush = g.nameOf(g.flush.ticket), true, g.now, g.flush.ticket
 		g.mayHaveCopies = g.mayHaveCopies || o.Task == CopyLogs
 		o.Owner = g.cfg.Self
@@ -158,7 +158,7 @@ func (g *Gate) needsCopy(kernel, instance int) bool {
 
 // isStuck reports that an errand fails, or hangs on a host whose spare folders do not.
 func (g *Gate) isStuck(e *errand) bool {
-	if e.hasFailed || !e.isUnderWay || !g.reached(e.at+hangAfter) {
+	if e.hasFailed || !e.isUnderWay || !g.reached(e.at+g.allow(hangAfter)) {
 		return e.hasFailed
 	}
 	if g.quickAt < e.at+hangAfter && g.reached(g.probe.at+quickProbe) {

@@ -21,10 +21,11 @@ import (
 
 // An instance has its rescuer's work done by a child process, which stays while it is needed. Orders and reports cross a socket as JSON.
 const (
-	// The child gives a sign of life every rescuerPulse. After rescuerSilence without one, another takes its place.
-	rescuerPulse, rescuerSilence = 500 * time.Millisecond, 3 * time.Second
-	rescuerIdle                  = 5 * time.Second
-	rescuerRetry                 = 250 * time.Millisecond
+	// The child gives a sign of life every rescuerPulse. After rescuerSilence without one, another takes its place, rescuerRetry later.
+	rescuerPulse, rescuerSilence, rescuerRetry = 500 * time.Millisecond, 3 * time.Second, 250 * time.Millisecond
+	// The child may only have waited for a core, and the next would wait longer. So both times double with each that has done nothing.
+	mostRescuerDoublings = 4
+	rescuerIdle          = 5 * time.Second
 )
 
 // rescueMessage is an order, its report or, with neither, a sign of life.
@@ -76,10 +77,14 @@ func (r *rescuer) do(o commit.RescueOrder) *commit.RescueReport {
 }
 
 func (r *rescuer) tend() {
-	for complained := false; ; time.Sleep(rescuerRetry) {
-		if err := r.useChild(); err != nil && !complained {
+	for complained, doublings := false, 0; ; time.Sleep(rescuerRetry << doublings) {
+		hasHelped, err := r.useChild(rescuerSilence << doublings)
+		if err != nil && !complained {
 			log.Printf("the rescuer has failed, and will be started again: %v", err)
 			complained = true
+		}
+		if doublings = min(doublings+1, mostRescuerDoublings); hasHelped || err == nil {
+			doublings = 0
 		}
 		r.mu.Lock()
 		r.conn, r.isTended = nil, len(r.pending) > 0
@@ -92,16 +97,16 @@ func (r *rescuer) tend() {
 }
 
 // useChild returns when a child has failed, or has had nothing to do for a while.
-func (r *rescuer) useChild() error {
+func (r *rescuer) useChild(silence time.Duration) (hasHelped bool, _ error) {
 	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
-		return err
+		return hasHelped, err
 	}
 	conn, far := os.NewFile(uintptr(fds[0]), "rescuer"), os.NewFile(uintptr(fds[1]), "rescuer")
 	defer conn.Close()
 	kill, err := r.start(far)
 	if far.Close(); err != nil {
-		return err
+		return hasHelped, err
 	}
 	defer kill()
 	r.mu.Lock()
@@ -115,14 +120,14 @@ func (r *rescuer) useChild() error {
 	}()
 	for reports, usedAt := json.NewDecoder(conn), time.Now(); time.Since(usedAt) < rescuerIdle; {
 		var m rescueMessage
-		if err := errors.Join(conn.SetReadDeadline(time.Now().Add(rescuerSilence)), reports.Decode(&m)); err != nil {
-			return err
+		if err := errors.Join(conn.SetReadDeadline(time.Now().Add(silence)), reports.Decode(&m)); err != nil {
+			return hasHelped, err
 		}
-		if r.deliver(m) {
+		if hasHelped = hasHelped || m.Report != nil; r.deliver(m) {
 			usedAt = time.Now()
 		}
 	}
-	return nil
+	return hasHelped, nil
 }
 
 // deliver reports whether any order was pending.

@@ -41,6 +41,8 @@ func (h gateHost) Send(instance int, f *commit.FlushFrame) { h.send(instance, fr
 // Stretch leaves out slow round trips. On one host those have spent a pause in a socket, and would have the next pause hold up all output.
 func (h gateHost) Stretch(timeout int64) int64 { return timeout + 4*h.lag.ofHost(h.now) }
 
+func (h gateHost) Crowding() int64 { return h.crowding() }
+
 func (h gateHost) Ends(to []commit.LogEnd) []commit.LogEnd {
 	for _, g := range h.byKernel {
 		if g != nil && g.settled() {

@@ -84,8 +84,15 @@ func (n *Node) sendToClient(instance, kernel int, b *channel.Batch) {
 }
 
 // hold takes a ticket for all that the kernel has committed.
-func (p *post) hold(due int64) commit.Ticket {
-	next := pledge{p.n.gate.Hold(due), due, p.committed, p.committed}
+func (p *post) hold(due int64) commit.Ticket { return p.pledge(p.n.gate.Hold(due), due) }
+
+// holdForCheckpoint is hold for a ticket on which no client may rely, since it has no time by which it must open.
+func (p *post) holdForCheckpoint(due int64) commit.Ticket {
+	return p.pledge(p.n.gate.HoldUnawaited(due), never)
+}
+
+func (p *post) pledge(ticket commit.Ticket, due int64) commit.Ticket {
+	next := pledge{ticket, due, p.committed, p.committed}
 	if last := len(p.pledges) - 1; last >= 0 && p.pledges[last].ticket == next.ticket {
 		next.due, p.pledges = min(due, p.pledges[last].due), p.pledges[:last]
 	}
@@ -233,7 +240,7 @@ func (p *post) show(c *link, v heldView) {
 func (l *leader) isStable() bool {
 	v, gate := &l.saver, l.n.gate
 	if gate.IsOpen(v.ticket) && gate.RestsOnCopies(l.g.kernel) && !failpoint.On(failpoint.CheckpointOnCopies) {
-		v.ticket = l.post.hold(l.n.now + copiedCheckpointDelay)
+		v.ticket = l.post.holdForCheckpoint(l.n.now + copiedCheckpointDelay)
 	}
 	return gate.IsOpen(v.ticket) || failpoint.On(failpoint.CheckpointUnstable)
 }

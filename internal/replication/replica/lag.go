@@ -6,7 +6,15 @@ package replica
 type lag struct {
 	worst, at        int64
 	lateness, before int64 // of the last timer, and of the one before
+	// stalledUntil is a while after the last timer that was far too late.
+	stalledUntil int64
+	// crowd is Config.Crowd's, until crowdDue.
+	crowd    int
+	crowdDue int64
 }
+
+// busyHostLateness is the most that a host makes a timer late if it is only busy.
+const busyHostLateness = 150 * millisecond
 
 func (l *lag) value(now int64) int64 {
 	halfLife := max(3*second, 2*l.worst)
@@ -30,6 +38,9 @@ func (l *lag) late(now, by int64) {
 	}
 	l.raise(now, sample)
 	l.lateness, l.before = by, l.lateness
+	if by > busyHostLateness {
+		l.stalledUntil = max(l.stalledUntil, now+second+min(by, 10*second))
+	}
 }
 
 // ofHost is the part of the lag that is known not to be the network's. Only that is made worse by
@@ -39,8 +50,21 @@ func (l *lag) ofHost(now int64) int64 { return min(l.lateness, l.value(now)) }
 // overload is the part of that which neither a busy host nor a single pause explains. One timer that is
 // nearly on time ends it.
 func (l *lag) overload(now int64) int64 {
-	const busy = 150 * millisecond
-	return max(0, min(l.before, l.ofHost(now))-busy)
+	return max(0, min(l.before, l.ofHost(now))-busyHostLateness)
+}
+
+// hasStalled reports that this process has lately stood still, if only once. The silence of others may then be its own deafness.
+func (l *lag) hasStalled(now int64) bool { return now < l.stalledUntil }
+
+// crowding is how long another process may wait for a core, which the lag does not show: Linux wakes one
+// that has been asleep on time, while one with a little work to do waits for its turn again and again.
+func (n *Node) crowding() int64 {
+	const usual, turn, lasts = 16, 4 * millisecond, 50 * millisecond
+	l := &n.lag
+	if n.cfg.Crowd != nil && n.now >= l.crowdDue {
+		l.crowd, l.crowdDue = n.cfg.Crowd(), n.now+lasts
+	}
+	return int64(max(0, l.crowd-usual)) * turn
 }
 
 // stretch lengthens a timeout by the lag. An answer that needs a commit waits for a core several times.

@@ -177,12 +177,10 @@ func (g *group) probeInterval() int64 {
 	return probeGap + int64(w.elections)*probeGap/4 + 4*n.lag.value(n.now)/probeLimit + n.lag.ofHost(n.now) + g.crowding()
 }
 
-// crowding is the time that a probe gets because the host is crowded, which the lag does not show: Linux wakes
-// a backup that has been asleep on time, while a leader with a little work to do waits for its turn again and again.
+// crowding is the time that a probe gets because the host is crowded. The first, which is no sign of trouble, gets none.
 func (g *group) crowding() int64 {
-	const usual, turn = 16, 4 * millisecond
-	if crowd := g.n.cfg.Crowd; crowd != nil && g.watch.misses > 1 {
-		return int64(max(0, crowd()-usual)) * turn
+	if g.watch.misses > 1 {
+		return g.n.crowding()
 	}
 	return 0
 }
