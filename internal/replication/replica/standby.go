@@ -12,17 +12,42 @@ import (
 // Invariant: a standby is given only entries that are known to be committed, and nothing is taken from its engine, or sent,
 // before the seat has been elected and its first window has committed. So it is what a new leader would have made by then.
 
-// standbyMisses is how many probes must have been sent in vain.
-const standbyMisses = 2
+const (
+	// standbyMisses is how many probes must have been sent in vain.
+	standbyMisses = 2
+	// After a second false alarm an instance begins no standby for firstWariness, and after each further one for twice as long.
+	firstWariness, mostWariness = 2 * second, 64 * second
+)
+
+// wariness is what an instance has learnt from standbys whose leaders were heard again. A replay can stall its host, which then hears
+// nobody, and begins more. Without a standby, a leader that really is silent is replaced as soon, and its kernel runs under a second later.
+type wariness struct {
+	// alarms counts the false ones, of which the last was at this time. Standbys that were under way together count as one.
+	alarms    int
+	at, until int64
+}
+
+func (w *wariness) noteFalseAlarm(began, now int64) {
+	const memory = 30 * second
+	if began < w.at {
+		return
+	}
+	if began > w.until+memory {
+		w.alarms = 0
+	}
+	if w.alarms, w.at, w.until = w.alarms+1, now, now; w.alarms > 1 {
+		w.until += backoff(firstWariness, mostWariness, w.alarms-2)
+	}
+}
 
 // standby is a leader that has no term yet.
 type standby struct {
 	*leader
 	// of is the log that it replays. A checkpoint that arrives replaces that.
 	of *wal.Log
-	// It was begun in this term. Once the seat follows another leader, it is kept until dropAt.
-	term   uint64
-	dropAt int64
+	// It was begun in this term, and at this time. Once the seat follows another leader, it is kept until dropAt.
+	term          uint64
+	began, dropAt int64
 }
 
 func (g *group) stepStandby() {
@@ -33,12 +58,15 @@ func (g *group) stepStandby() {
 		s.dropAt = n.now + n.stretch(yieldTime) // the winner may yield
 	}
 	if !failpoint.On(failpoint.KeepStandby) && heard && n.reached(s.dropAt) || s.of != g.store.Log {
+		if s.leader != nil && s.term == g.term && !ousts {
+			n.wariness.noteFalseAlarm(s.began, n.now)
+		}
 		g.dropStandby()
 	}
-	// Where the host is overloaded, silence means little, and replays would add to it.
-	wanted := w.misses > standbyMisses && w.misses < probeLimit && !w.unborn && !w.closing && n.lag.overload(n.now) == 0
+	// Where the host is late, silence means little, and replays would add to it.
+	wanted := w.misses > standbyMisses && w.misses < probeLimit && !w.unborn && !w.closing && !n.lag.hasStalled(n.now) && n.now >= n.wariness.until
 	if s.of == nil && g.standsBy() && (ousts || wanted && g.mayVote() && g.crowding() == 0) && g.findRoom() {
-		g.standby = standby{leader: newStandby(g), of: g.store.Log, term: g.term}
+		g.standby = standby{leader: newStandby(g), of: g.store.Log, term: g.term, began: n.now}
 	}
 	if l := g.standby.leader; l != nil {
 		g.feedRaft()
