@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 	"rookery/internal/replication/replica"
 	"rookery/internal/wait"
 )
-
-// Watch asks so many instances a second how they are, in turn, so that it costs a large chip little.
-const watchedEachSecond = 32
 
 var errTakenDown = errors.New("the chip was taken down before it was ready")
 
@@ -130,44 +126,32 @@ func (c *Chip) Watch(ctx context.Context) error { return c.WatchWith(ctx, nil) }
 
 // WatchWith is Watch, and meanwhile tells of troubles that may mend.
 func (c *Chip) WatchWith(ctx context.Context, lookout *Lookout) error {
-	return c.watch(ctx, c.All, lookout)
-}
-
-func (c *Chip) watch(ctx context.Context, which func() []int, lookout *Lookout) error {
-	for wait.Sleep(ctx, time.Second) {
-		// All watchers look at the same instances in any one second, and only the first need do so if it finds nothing amiss.
-		second := time.Now().Truncate(time.Second)
-		if note, err := os.Stat(c.Path(allWellName)); err == nil && note.ModTime().Equal(second) && lookout.isAtEase() {
+	if lookout == nil {
+		lookout = &Lookout{Tell: func(Holdup) {}}
+	}
+	for o := (outlook{}); wait.Sleep(ctx, glancePeriod); {
+		before := o.At
+		if o = c.nextOutlook(ctx, o, lookout.Via); o.At.Equal(before) || ctx.Err() != nil {
 			continue
 		}
-		groups := slices.Collect(slices.Chunk(which(), watchedEachSecond))
-		if len(groups) == 0 {
-			continue
+		if o.HasTrouble { // it may have passed
+			if err := c.diagnose(c.query(ctx, slices.DeleteFunc(slices.Clone(o.Troubled), func(id int) bool { return !c.Layout().Exists(id) }), controller.Glance)); err != nil {
+				return err
+			}
 		}
-		some := c.query(ctx, groups[uint64(second.Unix())%uint64(len(groups))], controller.Glance)
-		if err := c.diagnose(some); err != nil {
-			return err
-		}
-		if lookout == nil {
-			continue
-		}
-		if lookout.isAtEase() && !slices.ContainsFunc(some, InstanceStatus.isAmiss) && !c.hasCuts(ctx) {
-			c.noteAllWell(second)
-		} else {
-			lookout.see(ctx, c)
-		}
+		lookout.see(o.Holdup.through(lookout.Via), time.Now())
 	}
 	return nil
 }
 
-// allWellName is an empty file, whose time is the last second in which a watcher found nothing amiss.
-const allWellName = "all-well"
-
-// noteAllWell may fail, which only leaves the others to look for themselves.
-func (c *Chip) noteAllWell(second time.Time) {
-	if !c.IsOutside() && !c.IsTemporary() && os.WriteFile(c.Path(allWellName), nil, 0o600) == nil {
-		_ = os.Chtimes(c.Path(allWellName), second, second)
+// watchHere is Watch for this host's own instances.
+func (c *Chip) watchHere(ctx context.Context) (err error) {
+	for turn := uint(0); err == nil && wait.Sleep(ctx, glancePeriod); turn++ {
+		if some := c.glance(ctx, c.Local(), turn); len(some) > 0 {
+			err = c.diagnose(some)
+		}
 	}
+	return err
 }
 
 // diagnose returns the first trouble among some instances.

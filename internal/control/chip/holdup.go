@@ -12,18 +12,16 @@ import (
 
 // A fault makes clients wait, for as long as it lasts. This file finds the reason, so that they can tell their users.
 
-const (
-	// holdupLasts is how long a kernel must stand still to be worth a word. A take-over is far shorter.
-	holdupLasts = 8 * time.Second
-	// holdupPeriod is how often the whole chip is asked while some part of it is amiss.
-	holdupPeriod = 2 * time.Second
-)
+// holdupLasts is how long a kernel must stand still to be worth a word. A take-over is far shorter.
+const holdupLasts = 8 * time.Second
 
 // A Holdup is why a client may have to wait.
 type Holdup struct {
 	// Kernels cannot run, and Via is the client's one instance if that is of no use.
 	Kernels, Via []int
-	Cause        string
+	// Unheard are those of the Kernels that may be running after all, on an instance that has not answered in time.
+	Unheard []int
+	Cause   string
 }
 
 // Holds reports whether there is anything to wait for.
@@ -33,14 +31,36 @@ func (h Holdup) String() string {
 	if len(h.Kernels) == 0 {
 		return fmt.Sprintf("this command talks only to instance %d, which is out of touch with the chip (%s)", h.Via[0], h.Cause)
 	}
-	return fmt.Sprintf("kernels %s cannot run (%s)", spans(h.Kernels), h.Cause)
+	var parts []string
+	if sure := slices.DeleteFunc(slices.Clone(h.Kernels), func(id int) bool { return slices.Contains(h.Unheard, id) }); len(sure) > 0 {
+		parts = append(parts, fmt.Sprintf("kernels %s cannot run", spans(sure)))
+	}
+	if len(h.Unheard) > 0 {
+		parts = append(parts, fmt.Sprintf("kernels %s do not answer", spans(h.Unheard)))
+	}
+	return fmt.Sprintf("%s (%s)", strings.Join(parts, ", and "), h.Cause)
+}
+
+// through narrows the holdup of all clients to that of one.
+func (h Holdup) through(via *int) Holdup {
+	if via != nil && slices.Contains(h.Via, *via) {
+		h.Via = []int{*via}
+	} else {
+		h.Via = nil
+	}
+	return h
 }
 
 // Holdup says what holds up a client now, which may talk through one instance alone.
-func (s Status) Holdup(via *int) (h Holdup) {
+func (s Status) Holdup(via *int) Holdup { return s.holdupOfAll().through(via) }
+
+func (s Status) holdupOfAll() (h Holdup) {
 	for _, k := range s.Kernels {
 		if k.State == Leaderless || k.State == instance.Waiting {
 			h.Kernels = append(h.Kernels, k.ID)
+		}
+		if k.isUnheard {
+			h.Unheard = append(h.Unheard, k.ID)
 		}
 	}
 	absent := map[string][]int{}
@@ -53,9 +73,7 @@ func (s Status) Holdup(via *int) (h Holdup) {
 				continue
 			}
 		}
-		if absent[state] = append(absent[state], inst.ID); via != nil && *via == inst.ID {
-			h.Via = []int{inst.ID}
-		}
+		absent[state], h.Via = append(absent[state], inst.ID), append(h.Via, inst.ID)
 	}
 	for _, keeper := range s.Keepers {
 		if !keeper.answers() {
@@ -95,35 +113,32 @@ func (s Status) isCutOff(id int) bool {
 	})
 }
 
-// A Lookout tells once of each holdup that lasts. It costs nothing while all is well.
+// A Lookout tells once of each holdup that lasts.
 type Lookout struct {
 	Via  *int
 	Tell func(Holdup)
 
 	// lasting is what has held in every look since began.
-	lasting       Holdup
-	began, looked time.Time
-	told          bool
+	lasting Holdup
+	began   time.Time
+	told    bool
 }
 
-// isAtEase reports whether there is a Lookout, and it follows no holdup.
-func (l *Lookout) isAtEase() bool { return l != nil && !l.lasting.Holds() }
-
-// see looks at the whole chip, while some part of it is amiss.
-func (l *Lookout) see(ctx context.Context, c *Chip) {
-	if time.Since(l.looked) < holdupPeriod {
-		return
-	}
-	now := c.Status(ctx).Holdup(l.Via)
-	l.looked = time.Now()
-	l.lasting = Holdup{common(l.lasting.Kernels, now.Kernels), common(l.lasting.Via, now.Via), now.Cause}
+// see takes what a look has found.
+func (l *Lookout) see(h Holdup, now time.Time) {
+	l.lasting = Holdup{Kernels: common(l.lasting.Kernels, h.Kernels), Via: common(l.lasting.Via, h.Via)}
 	switch {
 	case !l.lasting.Holds():
-		l.lasting, l.began, l.told = now, l.looked, false
-	case !l.told && time.Since(l.began) >= holdupLasts && ctx.Err() == nil:
-		l.Tell(now)
+		l.lasting, l.began, l.told = h, now, false
+	case !l.told && now.Sub(l.began) >= holdupLasts:
+		l.Tell(h)
 		l.told = true
 	}
+}
+
+// mayRunUnheard reports whether a seat of a kernel has given no answer, though it is not known to be down or paused.
+func mayRunUnheard(seats []int, all []InstanceStatus) bool {
+	return slices.ContainsFunc(seats, func(id int) bool { return find(all, id).State == Silent || find(all, id).State == Unreachable })
 }
 
 func (inst InstanceStatus) isAmiss() bool {
@@ -136,7 +151,7 @@ func (c *Chip) hasCuts(ctx context.Context) bool {
 }
 
 func common(a, b []int) []int {
-	return slices.DeleteFunc(a, func(id int) bool { return !slices.Contains(b, id) })
+	return slices.DeleteFunc(slices.Clone(a), func(id int) bool { return !slices.Contains(b, id) })
 }
 
 // spans writes ascending numbers as `rookery fault` takes them: 0-3,7.

@@ -390,7 +390,7 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller.Controller, fo
 			}
 			c.dropAside()
 			s.Say("the chip is ready: use it with --state " + c.State)
-			err = c.watch(ctx, c.Local, nil)
+			err = c.watchHere(ctx)
 		}
 		if unlessStopped(ctx, err) != nil && err != errTakenDown {
 			s.Say(err.Error())

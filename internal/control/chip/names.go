@@ -10,9 +10,9 @@ import (
 
 // ownNames has each name that any release has used at the top of a state folder for the chip itself. None may ever be taken out.
 var ownNames = []string{
-	"addresses.json", "advice.json", allWellName, blockedName, "chip.json", statedir.DescriptionCopy, "claims", "collected", highestFile, "counts",
+	"addresses.json", "advice.json", "all-well", blockedName, "chip.json", statedir.DescriptionCopy, "claims", "collected", highestFile, "counts",
 	"date-set", "down", "faults.json", "files", "folders", "holdings", "image-whole", "instances", "members.copy.json", "members.json", "no-decrees",
-	"outages", "pipes", "probe", "processes", "replaced", "rescue", statedir.BinaryName, "room", "roots", "roots.old", "sieve", "sockets", "stable", "stamps",
+	"outages", outlookName, "pipes", "probe", "processes", "replaced", "rescue", statedir.BinaryName, "room", "roots", "roots.old", "sieve", "sockets", "stable", "stamps",
 	statedir.StartsTally, "stocked", "synced", "trees", "unborn", "uses-store", "vote.json",
 }
 

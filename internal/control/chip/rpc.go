@@ -63,40 +63,41 @@ func (e *rpc) check() error {
 type verb string
 
 const (
-	greet       verb = "greet"
-	send        verb = "send" // is answered with the files, and no outcome
-	pull        verb = "pull"
-	bring       verb = "bring" // is pull, with no promise to keep them
-	lacks       verb = "lacks"
-	putBack     verb = "put back"
-	receive     verb = "receive" // is followed by the files
-	secure      verb = "secure"
-	endLeases   verb = "end leases"
-	census      verb = "census" // is followed by its steps, and has no outcome
-	checkImage  verb = "check image"
-	disks       verb = "disks" // is answered with an archive, and no outcome
-	look        verb = "look"
-	measure     verb = "measure"
-	kill        verb = "kill"
-	stopCleanly verb = "stop"
-	wipe        verb = "wipe"
-	restart     verb = "restart"
-	pause       verb = "pause"
-	resume      verb = "resume"
-	revive      verb = "revive" // starts those that are held down, and wakes those that are paused
-	down        verb = "down"
-	giveUp      verb = "give up"
-	filled      verb = "filled"
-	revoked     verb = "revoked" // has public keys for its Hashes
-	listTrees   verb = "list trees"
-	stock       verb = "stock"
-	mendCopies  verb = "mend copies"
-	checkClaim  verb = "check claim"
-	stamps      verb = "stamps"
-	keepStamps  verb = "keep stamps"
-	dropStamps  verb = "drop stamps"
-	enter       verb = "enter" // it and the next last until the caller hangs up: see drain.go
-	drain       verb = "drain"
+	greet        verb = "greet"
+	send         verb = "send" // is answered with the files, and no outcome
+	pull         verb = "pull"
+	bring        verb = "bring" // is pull, with no promise to keep them
+	lacks        verb = "lacks"
+	putBack      verb = "put back"
+	receive      verb = "receive" // is followed by the files
+	secure       verb = "secure"
+	endLeases    verb = "end leases"
+	census       verb = "census" // is followed by its steps, and has no outcome
+	checkImage   verb = "check image"
+	disks        verb = "disks" // is answered with an archive, and no outcome
+	look         verb = "look"
+	shareOutlook verb = "outlook"
+	measure      verb = "measure"
+	kill         verb = "kill"
+	stopCleanly  verb = "stop"
+	wipe         verb = "wipe"
+	restart      verb = "restart"
+	pause        verb = "pause"
+	resume       verb = "resume"
+	revive       verb = "revive" // starts those that are held down, and wakes those that are paused
+	down         verb = "down"
+	giveUp       verb = "give up"
+	filled       verb = "filled"
+	revoked      verb = "revoked" // has public keys for its Hashes
+	listTrees    verb = "list trees"
+	stock        verb = "stock"
+	mendCopies   verb = "mend copies"
+	checkClaim   verb = "check claim"
+	stamps       verb = "stamps"
+	keepStamps   verb = "keep stamps"
+	dropStamps   verb = "drop stamps"
+	enter        verb = "enter" // it and the next last until the caller hangs up: see drain.go
+	drain        verb = "drain"
 	// These are for the controller, so even this host's own must go to its RPC server.
 	decide      verb = "decide"
 	feel        verb = "feel"
@@ -118,9 +119,10 @@ type outcome struct {
 	Trees       []image.Hash         `json:",omitempty"`
 	Answer      members.Answer       `json:",omitzero"`
 	Heartbeat   controller.Heartbeat `json:",omitzero"`
+	Outlook     outlook              `json:",omitzero"`
 	// Version is that of the program which has given a Heartbeat.
 	Version string `json:",omitempty"`
-	// Decrees are those that a host knew when it had been taken down.
+	// Decrees are those that a host knew when it had been taken down, or that it knows beside its Outlook if the caller knows fewer.
 	Decrees []members.Decree `json:",omitempty"`
 	// Afar are the members that it knew to be behind tunnels.
 	Afar []int `json:",omitempty"`
@@ -210,6 +212,11 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 		o.Instances, o.Detours = c.lookHere(ctx, e.IDs, e.Depth), c.Instances().Detours(ctx)
 		o.Unstocked, o.Mixed, o.Disk = c.Files().unstocked(), c.whyMixed(), c.diskUsage()
 		return o, nil
+	case shareOutlook:
+		if o.Outlook, err = c.outlookForOutside(ctx); e.Known < c.Membership().Len() {
+			o.Decrees = c.Membership().Decrees()
+		}
+		return o, err
 	case measure:
 		o.Room = controller.DiskRoom{Free: instance.Room(c.Instances()), OldDisks: instance.OldDisks(c.Instances())}
 		return o, nil

@@ -87,7 +87,8 @@ type KernelStatus struct {
 	LastTakeover string `json:"last_takeover,omitempty"`
 	Counters
 
-	cramped bool // it waits for memory
+	cramped   bool // it waits for memory
+	isUnheard bool // it is Leaderless as far as is known
 }
 
 // InstanceStatus describes one instance.
@@ -170,6 +171,7 @@ func (c *Chip) statusOfKernels(ctx context.Context, d controller.Depth) Status {
 	}
 	for id, k := range s.Kernels {
 		s.Kernels[id].WaitsFor = c.waitsFor(k, newest[id], all)
+		s.Kernels[id].isUnheard = k.State == Leaderless && mayRunUnheard(layout.Seats(id), all)
 	}
 	c.addUsage(&s, newest)
 	s.Blocked = blocked(s.Kernels)

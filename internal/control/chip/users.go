@@ -34,7 +34,7 @@ import (
 func (c *Chip) User() string { return hostnet.UserOf(c.Key).Name }
 
 // forUsers are the RPCs that a job's client and `status` need.
-var forUsers = []verb{greet, look, feel, checkImage, lacks, receive, secure, endLeases, send, enter}
+var forUsers = []verb{greet, look, shareOutlook, feel, checkImage, lacks, receive, secure, endLeases, send, enter}
 
 const (
 	// passLinger is how long a key stays held after its last connection, so that the next command need not wait for a kernel.
