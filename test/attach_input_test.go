@@ -1,6 +1,8 @@
 package test
 
 import (
+	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -34,6 +36,13 @@ func TestAttachGoesOnInTheSameFile(t *testing.T) {
 	shared := open("input")
 	lose(shared, "exec", "--name", "j", "sh", "-c", program)
 	expect(t, "with a shared offset", attach(shared).ends(0), text)
+
+	for offset, status := range map[int64]int{0: 0, 1000: 125} {
+		shared = open("input")
+		lose(shared, "exec", "--name", "j", "sh", "-c", program)
+		must(shared.Seek(offset, io.SeekStart))(t)
+		expect(t, fmt.Sprint("with the offset at ", offset), attach(shared).ends(status), text)
+	}
 
 	shared = open("input")
 	lose(shared, "exec", "--name", "j", "sh", "-c", program)

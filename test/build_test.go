@@ -84,21 +84,24 @@ func TestThreadsSpreadWhereCoresAreFree(t *testing.T) {
 	expectXZToSpread(t, 0.1)
 }
 
-// expectXZToSpread always checks the outputs. Where xz ran is judged only if the host's cores were its own: threads are
-// rightly gathered when a hypervisor gives those cores to another machine.
+// expectXZToSpread passes only if xz does spread. Threads are rightly gathered while a hypervisor gives the host's cores to
+// another machine, so a few runs in which that is measured do not count.
 func expectXZToSpread(t *testing.T, scale float64) {
-	workedBefore, stolenBefore := hostTicks(t)
-	figures := runALittle(t, "threads", scale)
-	if slices.ContainsFunc(figures, func(f bench.Figure) bool {
-		return f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value >= 8
-	}) {
-		return
+	for robbed := 0; ; robbed++ {
+		workedBefore, stolenBefore := hostTicks(t)
+		figures := runALittle(t, "threads", scale)
+		if slices.ContainsFunc(figures, func(f bench.Figure) bool {
+			return f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value >= 8
+		}) {
+			return
+		}
+		worked, stolen := hostTicks(t)
+		worked, stolen = worked-workedBefore, stolen-stolenBefore
+		t.Logf("xz did not run on 8 of the 16 kernels, with %d ticks stolen and %d of work: %v", stolen, worked, figures)
+		if stolen <= worked/10 || robbed == 3 {
+			t.FailNow()
+		}
 	}
-	worked, stolen := hostTicks(t)
-	if worked, stolen = worked-workedBefore, stolen-stolenBefore; stolen > worked/10 {
-		t.Skipf("xz did not spread, but the cores were not free: a hypervisor took %d ticks, beside %d of work", stolen, worked)
-	}
-	t.Errorf("xz did not run on 8 of the 16 kernels, with %d ticks stolen and %d of work: %v", stolen, worked, figures)
 }
 
 // hostTicks returns how long the host's cores have run programs and Linux, and how long a hypervisor has kept them waiting.

@@ -83,10 +83,18 @@ func TestAJobKeepsTheInputOfWhichItsClientWasTheSoleReader(t *testing.T) {
 		first.awaitSaid("ready")
 		first.kill()
 		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
-		second := on(t, chip, "attach", "j")
-		output, err := second.Output()
+		readOn := false
+		waitUntil(t, "the job to read on with no client, or to wait for one", func() bool {
+			waits := jobsOf(t, chip)[0].WaitsFor == "client"
+			readOn = run(t, on(t, chip, "logs", "j")) == counted(4)
+			return readOn || waits
+		})
+		output, err := on(t, chip, "attach", "j").Output()
 		expect(t, "what the job read", string(output), counted(4))
-		return err == nil
+		if readOn != (err == nil) {
+			t.Errorf("the job read on with no client: %v, and `attach` gave %v", readOn, err)
+		}
+		return readOn
 	})
 }
 

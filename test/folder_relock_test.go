@@ -320,8 +320,10 @@ func TestALockThatEndsWhileItsServerIsDeadIsReleased(t *testing.T) {
 	must(0, rig.Signal(m.server(sh), syscall.SIGKILL))(t)
 	onHost(t, dir, "! flock -n lock true")
 	m.job(t, "echo >/tmp/go; read x </tmp/done").ends(0)
-	resume()
 	onHost(t, dir, "flock -w 60 lock true")
+	resume()
+	sh.do("flock 7")
+	onHost(t, dir, "! flock -n lock true")
 	sh.exits(0)
 }
 

@@ -1,36 +1,17 @@
 package test
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
-)
 
-// bend puts a number that is out of range in some place of a frame, in a byte, a word or a varint.
-func (in *intruder) bend(frame []byte) []byte {
-	if len(frame) == 0 {
-		return frame
-	}
-	frame, at := slices.Clone(frame), in.IntN(min(len(frame), 8<<in.IntN(5)))
-	number := []uint64{3, 4, 6, 7, 127, 255, 1024, 1<<31 - 1, 1 << 32, 1<<63 - 1, 1 << 63, 1<<64 - 1, 0, 1, 2}[in.IntN(15)]
-	switch in.IntN(4) {
-	case 0:
-		frame[at] = byte(number)
-	case 1:
-		copy(frame[at:], binary.LittleEndian.AppendUint64(nil, number)[:1<<in.IntN(4)])
-	default:
-		_, size := binary.Uvarint(frame[at:])
-		return slices.Concat(frame[:at], binary.AppendUvarint(nil, number), frame[at+max(size, 1):])
-	}
-	return frame
-}
+	"rookery/internal/replication/wire/wiretest"
+)
 
 // TestLiar sends instances overheard frames with one number changed. Some of those are lies, which are believed: a kernel
 // may halt, or Raft give up. But a number that names nothing must not be used, so no instance may index past a table.
@@ -52,11 +33,11 @@ func TestLiar(t *testing.T) {
 		}
 		conn.SetDeadline(time.Now().Add(time.Second))
 		if in.IntN(8) == 0 {
-			frames[0] = in.bend(frames[0])
+			frames[0] = wiretest.Bend(in.Rand, frames[0])
 		}
 		conn.Write(framed(frames[0]))
 		for range min(10, len(frames)) {
-			conn.Write(framed(in.bend(frames[in.IntN(len(frames))])))
+			conn.Write(framed(wiretest.Bend(in.Rand, frames[in.IntN(len(frames))])))
 			sent++
 		}
 		time.AfterFunc(200*time.Millisecond, func() { conn.Close() })

@@ -101,10 +101,14 @@ func TestAttachGoesOnInTheSamePipe(t *testing.T) {
 		pipe := pipeOf(t, text)
 		first := begin(t, reading(pipe, on(t, chip, "exec", "sh", "-c", "head -c 4; "+awaitGo+"; touch /tmp/reading; head -c 6; head -c 999990")))
 		first.await("2\n")
-		if killed { // and the job reads on, which waits for the next
+		if killed { // and the job's next read waits, since this process could take the same bytes
 			must(0, first.cmd.Process.Kill())(t)
 		}
 		run(t, on(t, chip, "exec", "sh", "-c", "if $0; then touch /tmp/go; until rm /tmp/reading 2>/dev/null; do sleep 0.02; done; fi", fmt.Sprint(killed)))
+		if killed {
+			awaitJob(t, chip, "blocked")
+			expect(t, "what the job has read with no client", run(t, on(t, chip, "logs", jobsOf(t, chip)[0].ID.String())), "1\n2\n")
+		}
 		second := begin(t, reading(pipe, on(t, chip, "attach", jobsOf(t, chip)[0].ID.String())))
 		_ = first.cmd.Wait()
 		if !killed {

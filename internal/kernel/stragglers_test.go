@@ -35,7 +35,7 @@ func straggle(guest *program, seed uint64, job message.Start, heard func(*sim.Ch
 }
 
 func straggleOn(kernels machine.Factory, seed uint64, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (e ending, _ error) {
-	chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: kernels, Patience: 2 * time.Minute}) // more than a job has
+	chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: kernels, Patience: max(time.Minute, time.Duration(job.Timeout))})
 	defer chip.Close()
 	folder, err := serveFolder(chip)
 	if err != nil {
@@ -227,7 +227,11 @@ func TestOnlyALongWaitNamesItsProcess(t *testing.T) {
 	for how, want := range map[string]int{"much later": 1, "restless": 1, "log of one very slow call": 1, "late": 0, "server": 0} {
 		eachSeed(t, 1, func(seed uint64) error {
 			var told []message.AwaitsHolders
-			_, err := straggle(guest, seed, guest.withFolder(message.Start{Args: []string{how}}), func(_ *sim.Chip, _ *sim.Client, m any) {
+			job := message.Start{Args: []string{how}}
+			if strings.HasPrefix(how, "log") { // its call takes 100 s
+				job = guest.withFolder(message.Start{Args: []string{how}, Timeout: int64(2 * time.Minute)})
+			}
+			_, err := straggle(guest, seed, job, func(_ *sim.Chip, _ *sim.Client, m any) {
 				if m, is := m.(message.AwaitsHolders); is {
 					told = append(told, m)
 				}

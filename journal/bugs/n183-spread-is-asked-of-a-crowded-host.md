@@ -25,9 +25,9 @@ The hypervisor took about 15% of the cores while that `./test.sh` ran. What it t
 
 **Not a regression, as far as four runs each can tell.** Afterwards xz ran on 16, 16, 16 and 16 kernels at c3ad71be, and on 16, 16, 16 and 15 at f91379bc.
 
-**Fix.** The test checks its premise. If xz does not spread, and /proc/stat says that over a tenth as much time was stolen as was worked, it is skipped and says so.
-Otherwise it fails, with both numbers. Its outputs are checked in any case. `TestTheWorkloadOfThreads` shares that rule.
+**Fix.** The test checks its premise. A run in which xz does not spread, and /proc/stat says that over a tenth as much time was stolen as was worked, does not count,
+up to three times. Any other such run fails, with both numbers. So on a quiet machine the test is as it was, and on no machine does it pass unless xz has spread.
+Its outputs are checked in every run. `TestTheWorkloadOfThreads` shares that rule. `TestWorkersThatShareLittleSpreadWidely` asks the same in simulated time.
 
-**What that gives up.** On a machine that is always robbed so, a scheduler that never spreads threads would show as a skip.
-
-**Lost.** Trying again until it spreads would hide a scheduler that spreads only by luck, on every machine.
+**Lost.** Skipping the test on such a machine, which was the first fix: a review judged it looser, since a scheduler that never spreads would show as a skip.
+Trying again whatever the reason would hide a scheduler that spreads only by luck, on every machine.

@@ -171,7 +171,7 @@ func (g *group) appendOwn(e *pb.Entry) {
 
 // onAppend takes entries from the leader, or from a seat that forwards them.
 func (g *group) onAppend(seat int, a *appended) {
-	if a.kind != pb.MsgApp || seatOf(a.from) >= len(g.seats) || seatOf(a.from) == g.seat {
+	if a.kind != pb.MsgApp || seatOf(a.from) == g.seat {
 		return
 	}
 	if a.asMail && !a.waited {
@@ -215,8 +215,8 @@ func (g *group) stepPremature() {
 }
 
 func (a *appended) hasOnlyOwnWindows() bool {
-	for i, e := range a.entries {
-		if !isWindow(e) || e.GetTerm() != a.term || e.GetIndex() != a.index+1+uint64(i) {
+	for _, e := range a.entries {
+		if !isWindow(e) || e.GetTerm() != a.term {
 			return false
 		}
 	}
@@ -285,7 +285,7 @@ func (n *Node) forwardRelayed() {
 func (g *group) forward() {
 	d, log := &g.debts, g.store.Log
 	after := max(d.forwarded.Index, log.Before.Index)
-	if d.forwarded = d.relayed; d.relayed.Term != g.term || g.leaderID == 0 {
+	if d.forwarded = d.relayed; d.relayed.Term != g.term || d.relayed.Index > log.LastIndex() || g.leaderID == 0 {
 		return
 	}
 	for _, id := range g.members.voters {

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"rookery/internal/failpoint"
 	"rookery/internal/replication/wal"
@@ -270,9 +269,10 @@ func (g *group) sendRaft(m raftMessage) {
 	g.send(seatOf(m.to), frameRaft, &g.outgoing)
 }
 
+// receive drops a frame with an id of a seat that the group does not have, so the handlers may index tables by any id.
 func (g *group) receive(seat int, kind frameKind, body []byte) {
 	if kind == frameRaft {
-		if m := &g.decoded; wire.Decode(body, m) && m.couldBeFrom(seat) {
+		if m := &g.decoded; wire.Decode(body, m) && m.couldBeFrom(seat) && g.couldAppend(m) {
 			g.onRaft(seat, m)
 		}
 		return
@@ -282,11 +282,11 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	case frameProbe:
 		handle(body, func(p *probe) { g.onProbe(seat, p) })
 	case frameAppend:
-		if a := &g.n.appendIn; wire.Decode(body, a) {
+		if a := &g.n.appendIn; wire.Decode(body, a) && g.hasSeats(a.from) && g.couldAppend(&a.raftMessage) {
 			g.onAppend(seat, a)
 		}
 	case frameParcel:
-		if p := &g.n.parcelIn; wire.Decode(body, p) {
+		if p := &g.n.parcelIn; wire.Decode(body, p) && g.hasSeats(p.path...) {
 			g.onParcel(p)
 		}
 	case frameUnreachable:
@@ -302,13 +302,21 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	case frameClosing:
 		g.watch.closing = true
 	case frameReport:
-		handle(body, func(r *report) { g.onReport(seat, r) })
+		if r := new(report); wire.Decode(body, r) && g.couldTell(seat, r.id, &r.members) {
+			g.onReport(seat, r)
+		}
 	case frameWelcome:
-		handle(body, g.onWelcome)
+		if w := new(welcome); wire.Decode(body, w) && g.couldTell(seat, w.from, &w.members) {
+			g.onWelcome(w)
+		}
 	case frameOrder:
-		handle(body, func(o *order) { g.onOrder(seat, o) })
+		if o := new(order); wire.Decode(body, o) && g.hasSeats(o.ids...) {
+			g.onOrder(seat, o)
+		}
 	case frameOffer:
-		handle(body, g.onOffer)
+		if o := new(offer); wire.Decode(body, o) && g.couldTell(seat, o.from, &o.members) && o.checkpoint.IsWellFormed() {
+			g.onOffer(o)
+		}
 	case framePassOver:
 		handle(body, func(p *passOver) { g.passedOver = p.index })
 	case frameChunk:
@@ -386,6 +394,9 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if g.lead != nil && m.term == g.lead.term {
+			if m.index > g.store.Log.LastIndex() {
+				return
+			}
 			g.lead.tracker.onAnswer(seat, m)
 		}
 	}
@@ -489,11 +500,7 @@ func (g *group) noteStored(entries []*pb.Entry) {
 }
 
 func (g *group) changeMembers(e *pb.Entry) {
-	var change pb.ConfChangeV2
-	if err := proto.Unmarshal(e.Data, &change); err != nil {
-		panic(err)
-	}
-	cs := g.raft.ApplyConfChange(&change)
+	cs := g.raft.ApplyConfChange(changeIn(e))
 	g.members = members{e.GetIndex(), cs.Voters, cs.VotersOutgoing, cs.Learners}
 	g.takeNames()
 	if g.lead != nil {

@@ -105,9 +105,6 @@ func (g *group) stepJoin() {
 }
 
 func (g *group) onReport(seat int, r *report) {
-	if seatOf(r.id) != seat {
-		return
-	}
 	if g.lead != nil && seat != g.seat {
 		g.lead.tracker.onReport(seat, r)
 	} else if g.leaderID != 0 && seatOf(g.leaderID) == seat && r.id != g.leaderID {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"rookery/internal/failpoint"
 	"rookery/internal/replication/wal"
@@ -159,11 +158,7 @@ func (g *group) noteSwaps(entries []*pb.Entry) {
 		if e.GetType() != pb.EntryConfChangeV2 || e.GetIndex() <= g.members.index {
 			continue
 		}
-		var change pb.ConfChangeV2
-		if err := proto.Unmarshal(e.Data, &change); err != nil {
-			panic(err)
-		}
-		for _, c := range change.Changes {
+		for _, c := range changeIn(e).Changes {
 			if c.GetType() == pb.ConfChangeAddNode {
 				g.noteHolder(c.GetNodeId())
 			}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"rookery/internal/replication/wire"
 )
@@ -39,6 +40,42 @@ func (r *raftMessage) couldBeFrom(seat int) bool {
 		return seatOf(r.from) == seat
 	}
 	return false
+}
+
+// hasSeats reports whether the group has the seat of each id. One that lags in a widening takes the frame when it comes again.
+func (g *group) hasSeats(ids ...uint64) bool {
+	return !slices.ContainsFunc(ids, func(id uint64) bool { return seatOf(id) >= len(g.seats) })
+}
+
+// couldTell reports whether a seat could call itself by this id, in a group of these members.
+func (g *group) couldTell(seat int, id uint64, m *members) bool {
+	return seatOf(id) == seat && g.hasSeats(m.voters...) && g.hasSeats(m.outgoing...) && g.hasSeats(m.learners...)
+}
+
+// couldAppend reports whether a message's entries follow its index, and name only seats that the group has.
+func (g *group) couldAppend(m *raftMessage) bool {
+	for i, e := range m.entries {
+		if e.GetIndex() != m.index+1+uint64(i) {
+			return false
+		}
+		if e.GetType() != pb.EntryConfChangeV2 {
+			continue
+		}
+		for _, c := range changeIn(e).Changes {
+			if !g.hasSeats(c.GetNodeId()) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func changeIn(e *pb.Entry) *pb.ConfChangeV2 {
+	change := new(pb.ConfChangeV2)
+	if err := proto.Unmarshal(e.Data, change); err != nil {
+		panic(err)
+	}
+	return change
 }
 
 // inbound is a message for Raft. Protobuf would allocate each field apart; here the pointers all lead

@@ -195,3 +195,9 @@ func (c *Chip) Rest(rests bool) (hasRested func() bool) {
 		return !slices.ContainsFunc(c.instances, func(in *instance) bool { return !in.process.node.HasRested() })
 	}
 }
+
+// Lie has each frame between instances arrive also as lie makes it, unless that is nil.
+func (c *Chip) Lie(lie func(frame []byte) []byte) { c.net.lie = lie }
+
+// GoOn forgets what ended the run.
+func (c *Chip) GoOn() { c.err = nil }

@@ -94,6 +94,9 @@ func (h *history) Sent(kernel int, to machine.Peer, number uint64, payload []byt
 }
 
 func (h *history) Relayed(kernel int, to machine.Peer, number uint64, payload []byte) {
+	if h.ignored {
+		return
+	}
 	pair := [2]machine.Peer{machine.Peer(kernel), to}
 	if missing := int(number) - len(h.streams[pair]); missing > 0 { // the earlier ones may have gone another way
 		h.streams[pair] = append(h.streams[pair], make([]uint64, missing)...)

@@ -34,6 +34,8 @@ type network struct {
 	// echo is the number of a frame that arrives a second time, echoAfter later.
 	echo      int
 	echoAfter time.Duration
+	// lie, if set, may make a false frame of each true one, which then arrives too, early or late.
+	lie func(frame []byte) []byte
 }
 
 // connection is one direction. A client's end is its token, which is too large for an instance.
@@ -95,12 +97,21 @@ func (p *process) Send(to int, lane replica.Lane, frame []byte) {
 	default:
 		frame := bytes.Clone(frame)
 		for _, at := range n.arrivals(connection{uint64(p.id), uint64(to), lane &^ replica.AtLeisure}, len(frame)) {
-			q.do(at, func() {
-				q.node.Receive(p.id, frame)
-				q.stepSoon()
-			})
+			q.hear(at, p.id, frame)
+		}
+		if n.lie != nil {
+			if lie := n.lie(frame); lie != nil {
+				q.hear(c.now+int64(c.between(0, time.Second>>c.rand.IntN(24))), p.id, lie)
+			}
 		}
 	}
+}
+
+func (p *process) hear(at int64, from int, frame []byte) {
+	p.do(at, func() {
+		p.node.Receive(from, frame)
+		p.stepSoon()
+	})
 }
 
 func (p *process) hearDown(at int64, id int) {

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
@@ -40,6 +41,11 @@ func (k *Checkpoint) Code(c *wire.Coder) {
 	c.Uint(&k.Weight)
 	wire.Number(c, &k.ChunkBytes)
 	wire.Number(c, &k.ChunkList)
+}
+
+// IsWellFormed reports whether its parts lie in order, and its index leaves room to count on.
+func (k *Checkpoint) IsWellFormed() bool {
+	return slices.IsSorted([]int64{0, k.ChunkList, k.Manifest, k.Ledger, k.Size}) && k.ChunkBytes >= 0 && k.Index < 1<<62
 }
 
 // A chain is read and sent ChunkSize bytes at a time.

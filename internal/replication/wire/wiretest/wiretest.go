@@ -3,6 +3,9 @@ package wiretest
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"rookery/internal/replication/wire"
@@ -32,4 +35,23 @@ func Fuzz(f *testing.F, samples func() []wire.Coded, otherReaders ...func([]byte
 			t.Errorf("%T changes when it is encoded and decoded", first[i])
 		}
 	})
+}
+
+// Bend puts a number that is out of range in some place of a frame, in a byte, a word or a varint.
+func Bend(r *rand.Rand, frame []byte) []byte {
+	if len(frame) == 0 {
+		return frame
+	}
+	frame, at := slices.Clone(frame), r.IntN(min(len(frame), 8<<r.IntN(5)))
+	number := []uint64{3, 4, 6, 7, 127, 255, 1024, 1<<31 - 1, 1 << 32, 1<<63 - 1, 1 << 63, 1<<64 - 1, 0, 1, 2}[r.IntN(15)]
+	switch r.IntN(4) {
+	case 0:
+		frame[at] = byte(number)
+	case 1:
+		copy(frame[at:], binary.LittleEndian.AppendUint64(nil, number)[:1<<r.IntN(4)])
+	default:
+		_, size := binary.Uvarint(frame[at:])
+		return slices.Concat(frame[:at], binary.AppendUvarint(nil, number), frame[at+max(size, 1):])
+	}
+	return frame
 }
