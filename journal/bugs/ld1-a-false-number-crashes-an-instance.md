@@ -15,6 +15,7 @@
 | an offer's size or index | the next start; Raft |
 | an entry's index | Raft |
 | the index that an answer acknowledges | the leader, which fed its kernel entries that it did not have |
+| the sender of an input in a window | the table of links |
 | an offer that replaced the log | the forwarding of what had been relayed |
 
 **Fix.** One rule, in `group.receive`: a frame that names a seat which the group does not have, or entries out of their place, is dropped before any handler sees it. The handlers' own checks are gone.
