@@ -254,7 +254,7 @@ Those that have a script are in [test/open](../test/open/README.md). These have 
 | nc3 | An archive names no machine, so a cloned disk passes for the folder of carried changes |
 | ya13 | Two files with one number pass for one if they agree in mode, size and times, or are in two folders of a job |
 | ya8 | A key that has never been used with the store can be read. By reading, so can one on a FUSE mount that only the client has |
-| za6, pa14 | `fchmod` of a read-only descriptor on overlayfs goes by any name. The host's mounts are not in a job's `mountinfo` |
+| pa14 | The host's mounts are not in a job's `mountinfo` |
 | ta4, ta6 | A host that starts while no drained one answers takes jobs until `drain` reaches it. An old chip with every kernel full of jobs cannot be upgraded until one is collected |
 | qa1 | Two controllers that preside across a one-way cut could tell different pools in turn |
 

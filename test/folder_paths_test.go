@@ -20,6 +20,32 @@ func TestAWriteOnOverlayfsGoesToTheNameThatWasOpened(t *testing.T) {
 		job '`+calls+`' >said; (cd linux; sh -ec '`+calls+`') | diff - said; diff -r linux "a job"`), "")
 }
 
+func TestADescriptorOnOverlayfsFollowsTheNameThatWasOpened(t *testing.T) {
+	t.Parallel()
+	// The host makes the changes that are printed, and answers on stdin.
+	const calls = `both() { exec 3<a$1 4<$2b$1; }; show() { for fd in 3 4; do echo $fd $(cat <&$fd) $(stat -Lc "%a %h %s" /dev/fd/$fd); done >&2; }
+		host() { echo "$1"; read done; }
+		both 1; echo new >>b1; test /dev/fd/4 -ef b1; test ! a1 -ef b1; show; echo more >>a1; echo last >>b1; show
+		both 2; echo new >>a2; show
+		both 3; mv b3 c3; echo new >>c3; show
+		both 4; ln b4 c4; echo new >>c4; show
+		both 5; chmod 600 b5; echo new >>b5; rm b5; show
+		both 6; host "echo new >>b6"; show
+		both 7; host "mv a7 c7; echo new >>c7"; show
+		both 8; rm b8; echo new >>a8; show
+		exec 3<a9; both 9 in/; echo new >>in/b9; show
+		both 0; echo new >>b0; show
+		grep -r . | LC_ALL=C sort >&2`
+	expect(t, "the differences from Linux", inMountNamespace(t, `mkdir l linux; mount -t tmpfs none l; mkdir -p l/{lower/in,upper,work,upper2,work2}; mkfifo done
+		for i in $(seq 9); do echo old >l/lower/a$i; ln l/lower/{a,b}$i; done; mv l/lower/b9 l/lower/in; : >l/lower/a2
+		for u in upper upper2; do echo old >l/$u/a0; ln l/$u/{a,b}0; done
+		mount -t overlay none "a job" -o userxattr,lowerdir=l/lower,upperdir=l/upper,workdir=l/work
+		mount -t overlay none linux -o userxattr,lowerdir=l/lower,upperdir=l/upper2,workdir=l/work2
+		obey() { while read -r line; do (cd "$1"; eval "$line"); echo; done >done; }
+		job '`+calls+`' <done 2>said | obey "a job"; (cd linux; sh -ec '`+calls+`') <done 2>wanted | obey linux
+		diff wanted said; diff -r linux "a job"; wc -l <said`), "52\n")
+}
+
 func TestEachPathOfAFileHasItsOwnMountsRights(t *testing.T) {
 	t.Parallel()
 	expect(t, "the output", inMountNamespace(t, `cd "a job"; mkdir source view; printf '#!/bin/sh\n' >source/f; chmod 755 source/f

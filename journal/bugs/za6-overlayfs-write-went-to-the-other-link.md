@@ -12,5 +12,4 @@
 
 **Cost** A round trip for each such call, only for files on overlayfs that have several links.
 
-**Left** `fchmod` and its like on a descriptor that is open only for reading still go by any name.
-Such a descriptor also stays with the old file when its name is parted, and misses later writes (of8). Linux's follows the copy. Undoing the fix would write the wrong file, which is worse.
+**Left** A descriptor that was open for reading stayed with the old file, until [of8](of8-on-overlayfs-a-reader-missed-writes.md).

@@ -80,7 +80,7 @@ func (g *gateway) unpack(n *node.Node, f *folder, name node.Name) {
 	n.Charge(256 * len(p.entries))
 	for i := range p.entries {
 		e, at := &p.entries[i], hostName{name, p.entries[i].Name}
-		file := g.recognise(f, &e.Stat)
+		file := g.recogniseAt(f, Entry{}, &e.Stat)
 		if known := g.files.Look(file); known == nil {
 			file = g.addFile(n, f, &e.Stat)
 		} else if known.directory != nil && (len(known.names) > 0 || g.isBeneath(name, file) || g.isMoving(name)) {

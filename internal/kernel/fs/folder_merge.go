@@ -196,7 +196,7 @@ func (m *listingMerge) differences(n *node.Node, g *gateway, f *folder) (list []
 	for i := range l.Entries {
 		e := &l.Entries[i]
 		named[e.Name] = true
-		if had := sh.entry(e.Name); isEntryName(e.Name) && !g.hidesDraft(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat) || had.Traits != e.Stat.Traits) {
+		if had := sh.entry(e.Name); isEntryName(e.Name) && !g.hidesDraft(e.Name) && (!had.exists() || had.Inode != g.recogniseAt(f, had, &e.Stat) || had.Traits != e.Stat.Traits) {
 			list = append(list, difference{e.Name, &e.Stat})
 		}
 	}
@@ -271,7 +271,7 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 	sh := part.Of(n).shards.Look(m.dir)
 	for i := range l.Entries {
 		e := &l.Entries[i]
-		if had := sh.entry(e.Name); had.exists() && had.Inode == g.recognise(f, &e.Stat) {
+		if had := sh.entry(e.Name); had.exists() && had.Inode == g.recogniseAt(f, had, &e.Stat) {
 			g.takeStory(n, had.Inode, &e.Stat, l.Stories[e.Name])
 			g.refresh(t, &m.refreshes, f, had.Inode, &e.Stat, m.asked())
 		}
@@ -311,7 +311,7 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 	var now Entry
 	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
 	if stat != nil {
-		name := g.recognise(f, stat)
+		name := g.recogniseAt(f, old, stat)
 		switch {
 		case name == node.Name{}:
 			name = g.addFile(n, f, stat)

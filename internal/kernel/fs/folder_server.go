@@ -231,6 +231,8 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 			}
 		}
 		return g.takeNameless(t, &r.round, f, name, &m.Stat)
+	case foldermsg.CopiedUp:
+		g.takeCopiedUp(n, f, m)
 	case foldermsg.Restless:
 		return g.takeRestless(t, f, m.Dirs, &r.freeze)
 	case foldermsg.Probed:

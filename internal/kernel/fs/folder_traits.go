@@ -11,6 +11,8 @@ import (
 
 // All names of a file of the host's lead to one inode, but a change of it means what it does by the name that the call came by.
 //
+// Only one that is Apart has an inode to itself, which stays with it when the host copies it up. So descriptors follow, as on Linux.
+//
 // Invariant: no change is made by a name that is OnReadOnly, nor by one that is Layered until the host has had the chance to part it from the others.
 
 func init() { codec.Register((*askToPart)(nil)) }
@@ -60,4 +62,33 @@ func (r *askToPart) Serve(t *node.Task) (any, error) {
 		g.doubtPath(t.Node, f, g.spelling(t.Node, r.At))
 	}
 	return nil, err
+}
+
+// recogniseAt is recognise for the Stat of a name, which had some entry.
+func (g *gateway) recogniseAt(f *folder, had Entry, stat *foldermsg.Stat) node.Name {
+	if stat.Traits&foldermsg.Layered == 0 {
+		return g.recognise(f, stat)
+	} else if file := g.files.Look(had.Inode); file != nil && file.isRegular() && file.seen.ID == stat.ID { // a new server finds out only later that it is Apart
+		return had.Inode
+	} else if stat.Traits&foldermsg.Apart != 0 {
+		return node.Name{}
+	}
+	return g.recognise(f, stat)
+}
+
+// takeCopiedUp has an inode stand for the copy. The Listing that follows brings its version.
+func (g *gateway) takeCopiedUp(n *node.Node, f *folder, m foldermsg.CopiedUp) {
+	name := fileOf(m.File)
+	file := g.files.Get(name)
+	if file == nil || file.released || !file.isRegular() || !file.isTheHosts() {
+		return
+	}
+	g.identify(name, file, m.ID)
+	file.number = g.numberFor(f, m.ID, m.Device)
+	n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: takeMade{Number: file.number, Device: m.Device}})
+	for _, at := range file.names {
+		if g.isBeneath(at.Dir, f.top) {
+			g.doubt(n, f, at)
+		}
+	}
 }

@@ -117,6 +117,8 @@ func (a *attempt) carryOut() error {
 			a.ledger.diverted[a.File.Handle] = diversion{Cause: unix.Errno(errnoOf(err))}
 		}
 	}
+	a.followCopy(a.File, &a.result.File)
+	a.followCopy(a.To, &a.result.To)
 	a.noteCrossings()
 	a.judgeDoubted()
 	if a.Number == a.ledger.BlindThrough {

@@ -22,6 +22,9 @@ func (s *server) keepReported(p place) error {
 	if !s.systems.of(p.found).local { // on NFS, a removed file that is open keeps its directory
 		return nil
 	}
+	if s.mayPart(p.found) { // its id may be that of another name's inode too
+		return nil
+	}
 	f, err := s.open(p)
 	if err == nil {
 		s.handles.reported.keep(s.chipID(f.status), f)
@@ -72,6 +75,7 @@ func (s *server) placeOfHeld(t foldermsg.Target) (place, error) {
 
 // reportNameless tells of the changes and the users of the held files that no Listing tells of.
 func (s *server) reportNameless(ctx context.Context) error {
+	s.noteAllCopiedUp()
 	for handle, held := range s.handles.open {
 		if !held.regular {
 			continue

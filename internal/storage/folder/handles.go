@@ -13,6 +13,8 @@ type handles struct {
 	open map[foldermsg.Handle]*heldFile
 	// mapped counts those of open that guests have mapped.
 	mapped map[foldermsg.FileID]int
+	// mayPart has those of open that were held by a Layered name, and have not been copied up since.
+	mayPart map[foldermsg.Handle]bool
 	// retainedAt has the regular files of retained, by their names.
 	retained   map[foldermsg.Handle]*retainedFile
 	retainedAt map[event]*retainedFile

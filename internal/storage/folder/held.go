@@ -33,6 +33,7 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 	var looks []look
 	for _, target := range m.Open {
 		f, name, err := s.findOpened(target)
+		s.noteCopiedUp(target.Handle)
 		var openAgain bool
 		if d := s.dirs[name.dir]; d != nil && f.isRegular() && !s.isTold(name, f.status) { // a store through a mapping causes no event, nor does chattr
 			looks = append(looks, look{d, scope{names: []string{name.name}}})
@@ -43,6 +44,9 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 			answer.MayLinger = answer.MayLinger && f.mount == s.top.mount && s.systems.of(f.status).local
 			err = s.handles.hold(target.Handle, f, slices.Contains(m.Mapped, target.Handle))
 			f.close()
+		}
+		if err == nil && s.mayPart(f.status) {
+			s.handles.mayPart[target.Handle] = true
 		}
 		if err == nil && s.isTold(name, f.status) {
 			s.handles.open[target.Handle].known = f.version
@@ -104,7 +108,7 @@ func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 	}
 	h.release(handle)
 	if h.open == nil {
-		h.open, h.mapped = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}
+		h.open, h.mapped, h.mayPart = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}, map[foldermsg.Handle]bool{}
 	}
 	purpose := forOpens.forJobs(len(h.open))
 	if h.retained[handle] != nil { // its open has returned
@@ -119,9 +123,7 @@ func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 		return unix.ENFILE
 	}
 	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped, immutable: f.immutable, writer: writer}
-	if mapped {
-		h.mapped[f.id]++
-	}
+	h.countMapped(h.open[handle], 1)
 	return nil
 }
 
@@ -133,10 +135,15 @@ func (h *handles) release(handle foldermsg.Handle) {
 	closeTaken(f.fd)
 	f.writer.close()
 	delete(h.open, handle)
+	delete(h.mayPart, handle)
+	h.countMapped(f, -1)
+}
+
+func (h *handles) countMapped(f *heldFile, more int) {
 	if !f.mapped {
 		return
 	}
-	if h.mapped[f.id]--; h.mapped[f.id] == 0 {
+	if h.mapped[f.id] += more; h.mapped[f.id] == 0 {
 		delete(h.mapped, f.id)
 	}
 }

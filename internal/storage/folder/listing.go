@@ -236,6 +236,9 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 		}
 		slices.Sort(l.Gone)
 	}
+	if len(l.Entries)+len(l.Gone) > 0 {
+		s.noteAllCopiedUp()
+	}
 	d.own = summaryOf(l.Stat)
 	for _, name := range l.Gone {
 		d.forget(name)
@@ -277,6 +280,9 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 	}
 	e.Name = name
 	e.Stat, err = s.describe(dir.fd, name, st)
+	if s.mayPart(st) && s.isApart(place{dir: dir, name: name, found: st}) {
+		e.Stat.Traits |= foldermsg.Apart
+	}
 	if st.isRegular() && s.guard.checkChange(dir, name, st) != nil { // so that the job's open fails, and not a later write
 		e.Stat.Denied |= unix.W_OK
 		s.protected[event{d.id, name}] = true

@@ -169,6 +169,7 @@ func (a *attempt) destroyed(st status) {
 		a.dirty.remove(st)
 		delete(a.copies, st.id)
 		delete(a.lastNames, st.id)
+		delete(a.kinships, st.id)
 		delete(a.views, st.id)
 		delete(a.unlinked, st.id)
 		delete(a.dirs, st.id)

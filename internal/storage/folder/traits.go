@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"path"
 
 	"golang.org/x/sys/unix"
 
@@ -24,8 +25,100 @@ func (s *server) giveTraits(described *foldermsg.Stat, st status) {
 			described.Denied &^= unix.X_OK
 		}
 	}
-	if st.links > 1 && s.systems.of(st).layered {
+	if s.mayPart(st) {
 		described.Traits |= foldermsg.Layered
+	}
+}
+
+// mayPart reports whether a file's names are Layered.
+func (s *server) mayPart(st status) bool {
+	return st.isRegular() && st.links > 1 && s.systems.of(st).layered
+}
+
+// A kinship is what is known of the Layered names that show one id. In a lower layer Linux has an inode for each, unless the overlay
+// has an index. Nothing tells that of a single name, so the second that is met is compared with the first.
+type kinship struct {
+	first          event
+	decided, apart bool
+}
+
+// isApart is for a Layered name that the chip is about to be told of.
+func (s *server) isApart(p place) bool {
+	at, k := s.nameOf(p), s.kinships[p.found.id]
+	if k.decided {
+		return k.apart
+	}
+	s.kinships[p.found.id] = kinship{first: at}
+	d := s.dirs[k.first.dir]
+	if d == nil || d.hostID == p.dir.id && k.first.name == p.name {
+		return false
+	}
+	first, _, _ := s.findByPath(path.Join(d.path, k.first.name)) // or else it has gone
+	defer first.close()
+	second, _ := s.open(p)
+	defer second.close()
+	if first.id != p.found.id || !second.exists() {
+		return false
+	}
+	if k.apart, k.decided = s.watcher.tellApart(first, second); k.apart {
+		s.doubt(d, k.first.name)
+		s.watcher.suspect(k.first)
+	}
+	s.kinships[p.found.id] = k
+	return k.apart
+}
+
+// tellApart reports whether Linux has two inodes for two files, if it can be asked. It has one watch for each.
+func (w *watcher) tellApart(a, b file) (apart, known bool) {
+	if w.file == nil {
+		return false, false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var watches [2]int
+	for i, f := range [...]file{a, b} {
+		watch, err := unix.InotifyAddWatch(w.fd, pathOf(f.fd), unix.IN_DELETE_SELF|unix.IN_MASK_ADD)
+		if err != nil {
+			return false, false
+		} else if _, had := w.files[int32(watch)]; !had {
+			defer unix.InotifyRmWatch(w.fd, uint32(watch))
+		}
+		watches[i] = watch
+	}
+	return watches[0] != watches[1], true
+}
+
+// noteCopiedUp tells the chip if a held file has been copied up, which its descriptor follows. It then returns the new id.
+func (s *server) noteCopiedUp(handle foldermsg.Handle) (_ foldermsg.FileID, copied bool) {
+	if !s.handles.mayPart[handle] {
+		return foldermsg.FileID{}, false
+	}
+	held := s.handles.open[handle]
+	st, err := s.systems.stat(held.fd, "")
+	if err != nil || st.id == held.id {
+		return foldermsg.FileID{}, false
+	}
+	delete(s.handles.mayPart, handle)
+	s.handles.countMapped(held, -1)
+	held.id = st.id
+	s.handles.countMapped(held, 1)
+	if _, known := s.ledger.left[handle]; known {
+		s.ledger.left[handle] = foldermsg.State{ID: st.id}
+	}
+	s.sendLater(foldermsg.CopiedUp{File: handle, ID: st.id, Device: s.shownDevice(st)})
+	return st.id, true
+}
+
+func (s *server) noteAllCopiedUp() {
+	for handle := range s.handles.mayPart {
+		s.noteCopiedUp(handle)
+	}
+}
+
+// followCopy corrects the state in which a change has left a file, if that has copied it up.
+func (s *server) followCopy(t foldermsg.Target, left *foldermsg.State) {
+	if id, copied := s.noteCopiedUp(t.Handle); copied && left.ID != id && left.ID != (foldermsg.FileID{}) {
+		*left = foldermsg.State{ID: id}
 	}
 }
 

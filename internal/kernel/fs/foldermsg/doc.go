@@ -27,7 +27,7 @@
 //	ModeProbed           <-    ProbeMode
 //	Synced               <-    Sync
 //	Listing, Synced      ->    also unasked
-//	Written, Kept        ->    only unasked, as are KeptRemoved and Restless
+//	Written, Kept        ->    only unasked, as are KeptRemoved, CopiedUp and Restless
 //	                     <-    Guard, before a job's first Check
 //	                     <-    Idle, when the last job has let go of the folder
 //

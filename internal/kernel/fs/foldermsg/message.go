@@ -8,7 +8,7 @@ import (
 
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Shifted{}, Ping{}, Receiving{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
-		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{},
+		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, CopiedUp{}, Probe{}, Probed{}, Kept{}, Restless{}, ServedElsewhere{},
 		AskIfWanted{}, Wanted{}, AskIfKept{}, StillKept{})
 }
 
@@ -81,6 +81,8 @@ const (
 	OnNoExec   Traits = abi.MS_NOEXEC
 	// Layered says that a change by this name may part the file from its other names, as in a lower layer of overlayfs.
 	Layered Traits = 1 << 7
+	// Apart says that Linux has an inode for this Layered name alone, although others show the same ID. So must the chip.
+	Apart Traits = 1 << 6
 )
 
 // MountFlags are those that mount(2) would have.
@@ -352,6 +354,13 @@ type Located struct {
 	// Path is empty if it is no longer in the folder.
 	Path string
 	Stat Stat
+}
+
+// CopiedUp comes unasked, when overlayfs has given a held file another ID, and before any Listing that shows that.
+type CopiedUp struct {
+	File   Handle
+	ID     FileID
+	Device uint64 // as in a Stat
 }
 
 // Written comes unasked, when a file that is held has changed or has other users, and no Listing tells of it.
