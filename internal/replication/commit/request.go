@@ -42,7 +42,7 @@ func (g *Gate) leaveToKeeper() bool {
 	place := slices.IndexFunc(g.shunned, func(until int64) bool { return until <= g.now })
 	allSilent := place < 0
 	if allSilent {
-		place = slices.Index(g.shunned, slices.Min(g.shunned))
+		place = (g.request.keeper - g.cfg.Kernels + 1) % len(g.shunned)
 	}
 	keeper, isFree := g.cfg.Kernels+place, g.request.ticket == 0
 	switch {
@@ -50,7 +50,7 @@ func (g *Gate) leaveToKeeper() bool {
 		return false
 	case g.isAwaited && !(isFree && g.due-g.now >= leisure) && g.allow(0) < overloaded:
 		return false
-	case isFree && (!allSilent || g.reached(g.shunned[place]-shunFor+g.allow(requestPatience))):
+	case isFree && (!allSilent || g.reached(g.request.nextAt+g.allow(requestPatience))):
 		within := max(0, g.due-g.now)
 		g.request = request{keeper: keeper, isAwaited: g.isAwaited, began: g.now}
 		g.request.ticket = g.takeNext()
@@ -73,8 +73,19 @@ func (g *Gate) stepRequest() {
 		r.isReminded = true
 		g.sendRequest(0)
 	default:
-		g.shunned[r.keeper-g.cfg.Kernels] = g.now + shunFor
+		g.shun(r)
 		g.due, g.isAwaited, r.ticket = min(g.due, g.now+leisure), g.isAwaited || r.isAwaited, 0
+	}
+}
+
+// shun also keeps out those that the request had passed over. On a late host it would otherwise go round among the first few.
+func (g *Gate) shun(r *request) {
+	const lateTrips = 10
+	until := g.now + shunFor + lateTrips*g.allow(0)
+	for place, was := range g.shunned {
+		if was > r.began || g.cfg.Kernels+place == r.keeper {
+			g.shunned[place] = until
+		}
 	}
 }
 

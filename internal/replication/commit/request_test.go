@@ -80,3 +80,15 @@ func TestAKeeperThatStopsAfterSayingThatItIsBusyIsPassedOver(t *testing.T) {
 	}
 	w.expectSafe(1, 1)
 }
+
+func TestARequestGetsPastEveryStoppedKeeperOnACrowdedHost(t *testing.T) {
+	const kernels, keepers = 16, 8
+	w := newGateWorld(t, kernels, keepers)
+	w.crowding = second / 2
+	for _, in := range w.instances[kernels : kernels+keepers-1] {
+		in.isStopped = true
+	}
+	w.write(1, 1, ownSeat, firstKeeper)
+	w.flush(0)
+	w.expectSafe(1, 1)
+}

@@ -39,7 +39,7 @@ func (l *lag) late(now, by int64) {
 	l.raise(now, sample)
 	l.lateness, l.before = by, l.lateness
 	if by > busyHostLateness {
-		l.stalledUntil = max(l.stalledUntil, now+second+min(by, 10*second))
+		l.stalledUntil = max(l.stalledUntil, now+second+min(by, 2*second))
 	}
 }
 
