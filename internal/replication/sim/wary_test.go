@@ -69,3 +69,31 @@ func TestAKeeperThatStallsBeginsNoStandby(t *testing.T) {
 		s.Close()
 	}
 }
+
+// Sixteen kernels are saved all the time, and their keepers then stand still. No client waits for anything.
+func TestCheckpointsStartNoRescuers(t *testing.T) {
+	t.Parallel()
+	const kernels = 16
+	for seed := range seeds.Each(2) {
+		s := begin(t, sim.Options{Kernels: kernels, Seed: seed, Gated: true, Rehearse: 100 * time.Millisecond})
+		for kernel := range kernels {
+			s.attach(kernel, kernel).Send(forever.Encode())
+		}
+		s.must(s.RunFor(2 * time.Second))
+		forKeepers := func(do func(id int)) {
+			s.each(func(id int) {
+				if id >= kernels {
+					do(id)
+				}
+			})
+		}
+		before := s.Rescues()
+		forKeepers(s.Pause)
+		if s.must(s.RunFor(10 * time.Second)); s.Rescues() > before {
+			t.Errorf("seed %d: rescuers have done %d orders", seed, s.Rescues()-before)
+		}
+		forKeepers(s.Resume)
+		s.must(s.RunUntil(s.Whole))
+		s.Close()
+	}
+}
