@@ -161,6 +161,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
 - [where-folders-stand.md](where-folders-stand.md): each aim for folders, with its figure, the designs tried, the floor and the miss.
 - [packs.md](packs.md): small files of a folder are stored together, and fetched in the order of a walk.
+- [a-drivers-trips.md](a-drivers-trips.md): what ninja waits for with each object in a folder; pickups, and an unlink that waits only for the host.
 - [reopening-a-log.md](reopening-a-log.md): what a script paid for each `>>log` in a folder.
 - [the-trip-of-a-name.md](the-trip-of-a-name.md): who wakes for a change of a name in a folder, and what is left.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.

@@ -39,6 +39,8 @@ const (
 	LateCloses                   // fs/folder_linger.go: a folder's server goes on holding a file that has been closed
 	KeptOpens                    // fs/folder_kept.go: a file that is opened for writing again and again counts as open in between
 	Companions                   // fs/folder_companions.go: the fetched files beside one that is read are granted with it
+	Pickups                      // fs/folder_pickup.go: a gateway asks for a new file at its close, if its own processes have used the like
+	PostedUnlinks                // fs/folder_unlink.go: the removal of a file that nobody holds does not wait for its home
 	SparedGateway                // fs/folder_crowd.go: a gateway for which many write keeps programs away
 	Announcements                // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                    // fs/loan.go: a short-lived name is lent to its maker
@@ -115,6 +117,8 @@ var names = [count]string{
 	LateCloses:       "late-closes",
 	KeptOpens:        "kept-opens",
 	Companions:       "companions",
+	Pickups:          "pickups",
+	PostedUnlinks:    "posted-unlinks",
 	SparedGateway:    "spared-gateway",
 	Announcements:    "announcements",
 	NameLoans:        "name-loans",

@@ -99,6 +99,7 @@ func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes
 	if !ask.Begun() && f.Volume.checkIndex(t.Node) != nil {
 		return Attributes{}, abi.EIO
 	}
+	noteDemand(t.Node, &f.Ref, w)
 	// The home has no grant that a writer would recall, so an exec there takes its turn.
 	if !ask.Begun() && !(w == wantProgram && f.Volume.writable() && s.inodes.Look(f.Inode) != nil) {
 		if a, ok := s.peekAsForRead(t.Node, f); ok && w.metBy(&a) {
@@ -261,7 +262,7 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	g := &grantAttributes{Attributes: in.Attributes}
 	g.Attributes.Written, g.Attributes.Streamed, g.Attributes.Restless = in.mayBeWritten(t.Node, r.Inode), in.streams(), in.isRestless()
-	if in.pagesLag() {
+	if g.Attributes.Idle = in.isIdle(); in.pagesLag() {
 		g.Attributes.Size = min(in.Size, in.object.Size())
 	}
 	if r.inBase() && in.hasObject() && in.isProgram() {

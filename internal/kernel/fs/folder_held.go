@@ -135,6 +135,7 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 		if f.held[file]--; f.held[file] == 0 {
 			delete(f.held, file)
 			delete(f.keepers, file)
+			g.pickUp(n, f, file)
 			if changed = append(changed, file); !g.linger(n, f, file) {
 				told = append(told, file)
 			}

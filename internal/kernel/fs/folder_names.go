@@ -48,6 +48,8 @@ type nameChange struct {
 	made     takeMade
 	mirrored bool
 	check    *question
+	// posted says that the doomed file's home has been told of a Remove: see folder_unlink.go.
+	posted bool
 }
 
 func (p place) hostName() hostName { return hostName{p.Dir.Inode, p.Name} }
@@ -268,6 +270,9 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 		g.link(moved.Inode, to)
 		c.tellLinks(t, g, moved.Inode)
 	case foldermsg.Remove:
+		if d := demandFor(t.Node, &Ref{c.volume, moved.Inode}); d != nil && t.From == t.Node.ID {
+			d.removals = pickupsAhead
+		}
 		if !c.ofDraft {
 			c.unlink(t, g, moved.Inode, from)
 		}
@@ -347,6 +352,7 @@ func (c *nameChange) unlink(t *node.Task, g *gateway, name node.Name, at hostNam
 		if f := g.folder(c.volume.Number); f.held[name] > 0 {
 			g.sever(f, name)
 		}
+		c.posted = c.op == foldermsg.Remove && g.postRemoval(t.Node, Ref{c.volume, name}, at)
 		g.release(t.Node, name)
 	default:
 		c.tellLinks(t, g, name)
@@ -378,7 +384,7 @@ func (r *addName) writeThrough(t *node.Task) error {
 
 // grantOpened grants the name that an open with O_CREAT has made or found. A script opens its log so for each line, and looks at what it has made.
 func (r *addName) grantOpened(t *node.Task) *grantNames {
-	if r.OpenFlags&(abi.O_CREAT|abi.O_EXCL) != abi.O_CREAT || t.From == t.Node.ID {
+	if r.OpenFlags&(abi.O_CREAT|abi.O_EXCL) != abi.O_CREAT || t.From == t.Node.ID || isRemovedAtGateway(t.Node, &r.At) {
 		return nil
 	}
 	sh, sl := r.claim.shard, r.claim.slot

@@ -77,6 +77,8 @@ type hostFile struct {
 	sharing sharing
 	// reopens counts its opens for writing, up to leastReopens.
 	reopens uint8
+	// wasClosed says that it has been open and then closed everywhere. It is kept only for a file that is homed elsewhere.
+	wasClosed bool
 	// offerAfter is when a server may next be asked to retain it.
 	offerAfter int64
 	// spared says that its home has found it nameless and unused while it was held. An open tells the gateway first, and would

@@ -43,6 +43,8 @@ type Attributes struct {
 	Streamed bool
 	// Restless, in a grant, says that it serves no call by itself (folder_restless.go).
 	Restless bool
+	// Idle, in a grant, says that it is a live folder's, and was neither open nor a program (folder_unlink.go).
+	Idle bool
 	// Extended says that it has extended attributes (xattr.go).
 	Extended bool
 	// Unfetched says that its bytes are only on the host, whatever Object has. Denied, Foreign and ReadOnly are as in a foldermsg.Stat.

@@ -107,7 +107,11 @@ func (m *MountCall) planForAll(t *node.Task, e remount, on *station) error {
 func (m *MountCall) hold(t *node.Task, which int) error {
 	n, h, file := t.Node, &m.holdings[which], m.paths[which].found
 	if !h.begun && file.Type != abi.S_IFDIR && file.canCease() {
-		h.begin(t, file.Ref, caps.NewRoot(n, &pathOnly{part.Of(n).held(n, opened{Node: file})}, abi.O_PATH, ""))
+		ticket := caps.NewRoot(n, &pathOnly{part.Of(n).held(n, opened{Node: file})}, abi.O_PATH, "")
+		if file.Volume.Kind == Live { // see folder_unlink.go
+			_ = recallAll(t, &h.alive, file.Inode) // wait has the answer
+		}
+		h.begin(t, file.Ref, ticket)
 	}
 	ticket, err := h.wait(t)
 	if file.Type == abi.S_IFDIR {

@@ -176,13 +176,14 @@ func (r *removeName) Serve(t *node.Task) (any, error) {
 		r.At.Dropped = false
 	}
 	old, err := r.step(t)
-	answer := removedName{old, r.claim.announces}
+	answer := removedName{old, r.claim.announces, r.host != nil && r.host.posted}
 	return answer, r.claim.release(t, err)
 }
 
 type removedName struct {
 	Old       Entry
 	Announced bool // as in added
+	Posted    bool // the link need not be dropped
 }
 
 func (r *removeName) step(t *node.Task) (Entry, error) {

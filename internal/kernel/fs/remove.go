@@ -73,7 +73,9 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 		})
 		switch err {
 		case nil:
-			m.homeKnows = answer.Announced
+			if m.homeKnows = answer.Announced; answer.Posted {
+				return nil
+			}
 			return dropLink(t, &m.second, p.dir.Volume.node(answer.Old), at)
 		case errBusy:
 			p.ask = node.Ask{}

@@ -91,8 +91,10 @@ func classOf(name string) uint8 {
 	if dot < 0 {
 		return 1
 	}
-	return 2 + uint8(xxh3.HashString(name[dot:])%62)
+	return 2 + uint8(xxh3.HashString(name[dot:])%(classCount-2))
 }
+
+const classCount = 64
 
 // firstAdded is the position in a listing after those of "." and ".." and of all names of the base.
 const firstAdded = 1 << 33
