@@ -64,7 +64,7 @@ type readLog struct{ dates map[node.ID]map[readKey]int64 }
 
 var readLogPart = node.NewPart(func(*node.Node) *readLog { return &readLog{map[node.ID]map[readKey]int64{}} })
 
-// noteOpen follows an open, in any volume.
+// noteOpen follows an open that has succeeded, in any volume. One that still waits for a server loses nothing with the last.
 func noteOpen(n *node.Node, file *Ref) {
 	v := &file.Volume
 	if v.Kind != Live {

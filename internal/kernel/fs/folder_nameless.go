@@ -160,7 +160,7 @@ func (g *gateway) blamesIfShared(f *folder, name node.Name, uses []mountRead) (b
 // isNamedElsewhereFor reports whether a mount is known to be of a folder other than f, in which a file has a name.
 func (g *gateway) isNamedElsewhereFor(mount uint32, f *folder, file *hostFile) bool {
 	return slices.ContainsFunc(g.folders, func(other *folder) bool {
-		_, mounted := other.terms[mount]
+		_, mounted := other.anchors[mount]
 		return mounted && other != f && g.isIn(other, file)
 	})
 }

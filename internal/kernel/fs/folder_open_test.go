@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
 )
 
 // move leaves the file's version alone, since a fakeServer would take a new one for a write.
@@ -73,6 +74,29 @@ func TestANameThatCameByAnotherFolderGoesWhenTheHostRemovesIt(t *testing.T) {
 		if names := c.dump(2, "/a/sub"); !slices.Equal(names, nil) {
 			t.Errorf("a later job finds %q", names)
 		}
+		c.end()
+	})
+}
+
+func TestAnOpenThatWaitsForAServerIsNotBlamedForItsLoss(t *testing.T) {
+	eachSeed(t, 200, func(t *testing.T, random *rand.Rand) {
+		c := newOverlappingChip(t, random)
+		c.write(2, "/a/sub/f", 0, "text")
+		c.must(2, step(c.path("/b/f").Stat))
+		c.rest()
+		c.must(2, func(t *node.Task, _ *node.Ask) (any, error) { return nil, awaitTrust(t, &c.mounts[1]) })
+		inner := c.servers[1]
+		open := c.Start(2, c.path("/b/f").opening(abi.O_RDONLY))
+		c.Settle()
+		if c.kill(inner); open.Done {
+			t.Fatal("the open has not waited for the server")
+		}
+		c.must(0, c.path("/a/sub/f").renaming(c.path("/a/f"), 0))
+		clear(inner.files)
+		if c.attach(inner); !c.finishes(open) || open.Err != abi.ENOENT {
+			t.Fatalf("the open gave %v", open.Err)
+		}
+		c.wantProblem("")
 		c.end()
 	})
 }

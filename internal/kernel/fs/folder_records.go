@@ -378,6 +378,12 @@ func (g *gateway) release(n *node.Node, name node.Name) {
 	n.Tell(name.Home, releaseInode{name})
 }
 
+// isReleased is also true of a file that has never had a record.
+func (g *gateway) isReleased(name node.Name) bool {
+	file := g.files.Look(name)
+	return file == nil || file.released
+}
+
 // A liveInode is what the inode of a file in a live folder has that others lack.
 type liveInode struct {
 	gateway node.ID

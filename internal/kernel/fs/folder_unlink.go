@@ -29,7 +29,7 @@ func (g *gateway) postRemoval(n *node.Node, file Ref, at hostName) bool {
 
 // followRemoval is for an open that the gateway has heard of. It returns nil once no kernel has attributes from before the file's release, or ErrWait.
 func (g *gateway) followRemoval(t *node.Task, ask *node.Ask, name node.Name) error {
-	if file := g.files.Look(name); !ask.Begun() && (name.Home == t.Node.ID || file != nil && !file.released) {
+	if !ask.Begun() && (name.Home == t.Node.ID || !g.isReleased(name)) {
 		return nil
 	} else if recallAll(t, ask, name) == node.ErrWait { // the open itself finds out if the inode has gone
 		return node.ErrWait

@@ -304,7 +304,6 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 		}
 	}
 	file := p.newRegular()
-	noteOpen(n, &p.found.Ref)
 	return p.ticket(n, file.begin(n, kind), flags), nil
 }
 
