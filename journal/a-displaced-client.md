@@ -28,7 +28,20 @@ A client that finds no other holder of its input says so, and its job then reads
 That look costs as much as 128 reads, so it is made a quarter of a second after the first. A client that is lost before that counts as having had a rival.
 
 **Left as it is.** With the same file, `attach` goes on "wherever the offset is". To go on at the offset would change that promise, and could not tell another program's reads from the lost client's last, unanswered one.
-So the kernel keeps how far its clients may have taken the offset. If `attach` finds it further on, a job that reads the bytes in between gets 125. Nothing shows a program that has read less than that, or one whose description `attach` does not have. `spec/tenures` does not model this.
+So the kernel keeps how far its clients may have taken the offset. If `attach` finds it further on, a job that reads the bytes in between gets 125. `spec/tenures` does not model this.
+
+That missed a program which had read less than the lost client might have. So a client now notes on its host where it has left the offset, after each move, as it does for a pipe. One that is killed between the two gets a needless 125, and never a silent repeat.
+
+**The file opened anew** has another offset, and the first may be gone with its last holder. These two leave the same on the host and on the chip, and only in the second have lines gone to two readers:
+
+    sh -c 'rookery exec JOB <list';             rookery attach JOB <list
+    sh -c '{ rookery exec JOB; cat; } <list';   rookery attach JOB <list
+
+| option | verdict |
+|---|---|
+| 125 unless the lost client was the only holder | Fails the first, which the manual promises and `TestAttachGoesOnInTheSameFile` pins, and any job that is started by a program which keeps the file open |
+| A process that outlives the client, and keeps the description | Exact while it lives, but whatever kills a client's group or session ends it too. Not built |
+| **125 if another program had been seen to read** | Chosen. [What is left](../test/open/va16-attach-with-the-file-opened-anew) needs a program that begins to read only once the client is lost |
 
 ## Cost
 Seconds for the whole `exec`, in two runs in turn, on three kernels and four cores of a host with a load of 150. No cost shows in that noise.

@@ -10,4 +10,6 @@
 
 **Test.** `TestInputThatALostClientHadSentAheadGoesToOneReader` and `TestAJobKeepsTheInputOfWhichItsClientWasTheSoleReader`. Three tests pinned the old behaviour. `TestAttachGoesOnInTheSamePipe` no longer awaits a read with no client, and `TestAttachGoesOnInTheSameFile` and `TestInputIsNotSkippedAfterAnotherWasJoinedOn` want the same bytes with 125.
 
-**Cost.** One look at `/proc`, in the background, for a job that lasts a quarter of a second after its first read.
+**Second fix.** Two cases with a file were still silent: a program that had read no further than the lost client's unanswered call, and `attach` with the file opened anew. The first is ended, and the second if that program had read beside the job. The test is `TestALostClientsFileGoesToOneReader`.
+
+**Cost.** A `pwrite` on the host for each move of a file's offset. One look at `/proc`, in the background, for a job that lasts a quarter of a second after its first read.

@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,9 +18,55 @@ import (
 // Without one, as on a full disk, the next client goes by the bytes, and fails if they fit two places.
 // All its methods take nil for that of a job which has no next client.
 type bookmark struct {
+	slip
+	last entry
+}
+
+// A slip is a file with one value of a fixed size, for the job's next client. One client's is never another's, though they have one path.
+type slip struct {
 	path string
 	file *os.File
-	last entry
+}
+
+func (s *slip) write(value any) {
+	if s.file == nil {
+		_ = os.Mkdir(filepath.Dir(s.path), 0o700) // it is usually there
+		_ = os.Remove(s.path)                     // an earlier client's
+		s.file, _ = os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+	data, _ := binary.Append(nil, binary.LittleEndian, value)
+	if _, err := s.file.WriteAt(data, 0); err != nil {
+		_ = os.Remove(s.path) // an old place is worse than none
+	}
+}
+
+// read leaves the value alone if there is none.
+func (s *slip) read(value any) (found bool) {
+	if hostfile.CheckSecret(s.path) != nil {
+		return false
+	}
+	_, err := binary.Decode(hostfile.ReadUpTo(s.path, binary.Size(value)), binary.LittleEndian, value)
+	return err == nil
+}
+
+// newOffsetSlip is for the message.OffsetLeft of a job's stdin file.
+func newOffsetSlip(c *chip.Chip, id message.JobID, file message.FileID) *slip {
+	return &slip{path: filepath.Join(c.Path(bookmarkFolder), fmt.Sprintf("%d-file-%x-%x", id, file.Device, file.Inode))}
+}
+
+// describeForAttach is describeInput, and also tells where the job's last client has left that file's offset, if it has said so and is not moving it.
+func describeForAttach(c *chip.Chip, id message.JobID, stdin io.Reader) (source message.Source, left message.OffsetLeft) {
+	if source = describeInput(stdin); !source.Regular {
+		return source, left
+	}
+	var before message.OffsetLeft
+	s := newOffsetSlip(c, id, source.File)
+	s.read(&before)
+	source = describeInput(stdin)
+	if s.read(&left); left != before {
+		left = message.OffsetLeft{}
+	}
+	return source, left
 }
 
 // An entry is what the file holds. Its doubt is that of all clients so far, since only the last lives to tell of it.
@@ -36,24 +83,15 @@ const bookmarkFolder = "pipes"
 
 // newBookmark takes the job's nonce too, since an id comes again after the chip has been put back to a backup.
 func newBookmark(c *chip.Chip, id message.JobID, nonce uint64, pipe message.PipeID) *bookmark {
-	b := &bookmark{path: filepath.Join(c.Path(bookmarkFolder), fmt.Sprintf("%d-%x-%x-%x", id, nonce, pipe.Device, pipe.Inode))}
+	b := &bookmark{slip: slip{path: filepath.Join(c.Path(bookmarkFolder), fmt.Sprintf("%d-%x-%x-%x", id, nonce, pipe.Device, pipe.Inode))}}
 	b.last, _ = b.get()
 	return b
 }
 
 func (b *bookmark) put(p place) {
-	if b == nil {
-		return
-	}
-	if b.file == nil {
-		_ = os.Mkdir(filepath.Dir(b.path), 0o700) // it is usually there
-		_ = os.Remove(b.path)                     // an earlier client's
-		b.file, _ = os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	}
-	b.last.Place = p
-	data, _ := binary.Append(nil, binary.LittleEndian, b.last)
-	if _, err := b.file.WriteAt(data, 0); err != nil {
-		_ = os.Remove(b.path) // an old place is worse than none
+	if b != nil {
+		b.last.Place = p
+		b.write(b.last)
 	}
 }
 
@@ -73,11 +111,8 @@ func (b *bookmark) begin(position int64) {
 
 // get returns the zero entry if there is none.
 func (b *bookmark) get() (e entry, found bool) {
-	if b == nil || hostfile.CheckSecret(b.path) != nil {
-		return e, false
-	}
-	_, err := binary.Decode(hostfile.ReadUpTo(b.path, binary.Size(e)), binary.LittleEndian, &e) // a short file leaves e alone
-	return e, err == nil
+	found = b != nil && b.read(&e)
+	return e, found
 }
 
 func (b *bookmark) close() {

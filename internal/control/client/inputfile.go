@@ -21,6 +21,9 @@ type inputFile struct {
 	// These are used only by the session's goroutine. The offset is nil if the job makes DescriptorCalls.
 	offset *inputOffset
 	locks  *fileLocks
+	// left is what the slip has. That is nil unless the job can have another client.
+	slip *slip
+	left message.OffsetLeft
 }
 
 // newInputFile takes a nil greeting for the client that has started the job. sameFile is as input.inherit reports it.
@@ -39,6 +42,21 @@ func newInputFile(file *os.File, first message.Source, greeting *message.Attache
 	}
 	f.next.Store(next)
 	return f
+}
+
+// noteOffset follows each move. If this client is killed in between, its move passes for another program's, and never the other way.
+func (f *inputFile) noteOffset(nonce uint64) {
+	o := f.offset
+	if now := (message.OffsetLeft{Nonce: nonce, Offset: o.at, Others: o.others, Conflict: o.conflict}); f.slip != nil && o.joined && now != f.left {
+		f.left = now
+		f.slip.write(now)
+	}
+}
+
+func (f *inputFile) close() {
+	if f.locks.close(); f.slip != nil {
+		f.slip.file.Close()
+	}
 }
 
 func (f *inputFile) Read(b []byte) (int, error) {
@@ -62,6 +80,7 @@ func (s *session) moveOffset(ctx context.Context, m message.MoveOffset) {
 			if f.offset.follow(m.Own); m.Call != nil {
 				answer = f.offset.call(*m.Call)
 			}
+			f.noteOffset(s.nonce)
 		})
 		if made && m.Call != nil {
 			answer.Alone = s.input.solitude.afterCall()

@@ -135,7 +135,8 @@ func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Resul
 	s.id, s.stranger = id, true
 	done := s.job.Waiting("waiting for the chip")
 	defer s.closeFolders()
-	request := message.Attach{Job: id, Nonce: s.nonce, PID: os.Getpid(), InOrder: s.inOrder(), Input: describeInput(job.Stdin), Serves: true}
+	request := message.Attach{Job: id, Nonce: s.nonce, PID: os.Getpid(), InOrder: s.inOrder(), Serves: true}
+	request.Input, request.Left = describeForAttach(c, id, job.Stdin)
 	l, greeting, err := questionWith[message.Attached](ctx, c, id, request, func(m message.Launching) error { return s.adoptFolders(ctx, m.Start) })
 	if done(); err != nil {
 		return Result{Status: message.Failure}, err

@@ -274,7 +274,7 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	defer s.showWait(false, "")
 	s.startStreams(ctx, greeting)
 	if s.inputFile != nil {
-		defer s.inputFile.locks.close()
+		defer s.inputFile.close()
 	}
 	defer s.finishNetwork()
 	if greeting != nil {

@@ -100,6 +100,10 @@ func (s *session) startInput(ctx context.Context, greeting *message.Attached, sa
 			s.descriptors[0], s.inputFile.offset = &descriptor{numbers: []int{int(s.inputFile.file.Fd())}}, nil
 			return
 		}
+		if s.outlivesClient() {
+			s.inputFile.slip = newOffsetSlip(s.chip, s.id, source.File)
+			s.inputFile.noteOffset(s.nonce)
+		}
 		go s.input.run(ctx, s.inputFile, false)
 	case source.Pipe != message.PipeID{}:
 		peeker, err := newPeeker(s.job.Stdin.(*os.File))

@@ -57,7 +57,7 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 		begunElsewhere := in.extents.present != nil && in.extents.present.Source.Offset != j.start.Input.Offset
 		in.other = peer != j.starter && (begunElsewhere || !request.Input.Continues(j.start.Input))
 		request.Input.Typed = request.Input.Typed && j.start.Terminal == nil
-		in.leaveSource(request.Input)
+		in.leaveSource(request.Input, request.Left, j.nonce)
 		in.setSource(request.Input)
 		j.clients = append(j.clients[max(0, len(j.clients)+1-mostClients):], message.Client{Nonce: request.Nonce, PID: request.PID})
 		in.offset.begin(request.Input.Regular && !j.start.SharesInput())

@@ -1,6 +1,10 @@
 package job
 
-import "rookery/internal/kernel/job/message"
+import (
+	"math"
+
+	"rookery/internal/kernel/job/message"
+)
 
 // What a client has sent ahead of a pipe or a file is still the host's, where another program may read it. spec/tenures is the model.
 //
@@ -24,25 +28,33 @@ type stranded struct {
 	read     bool
 }
 
-// leaveSource is for a new client.
-func (in *input) leaveSource(next message.Source) {
+// leaveSource is for a new client. last is the nonce of the one before.
+func (in *input) leaveSource(next message.Source, left message.OffsetLeft, last uint64) {
 	same := in.looksAhead() && next.Pipe == in.ahead.pipe || in.source.Regular && next.Continues(in.source)
 	if from, to := in.offset.own+in.offset.others, in.endPosition(); in.isShared() && !same && from < to {
 		in.stranded.from, in.stranded.to = from, to
-	} else if found := in.overtakenAt(next); in.isShared() && from < found {
-		in.stranded.from, in.stranded.to = from, found
+	} else if in.isShared() && in.extents.resumed {
+		in.judgeOffset(next.Offset, left, left.Nonce == last && last != 0)
 	}
 	in.source, in.sole = next, false
 }
 
-// overtakenAt is where a new client has found the offset of the job's file, as a position in the stream, if no client can have left it so far on. Otherwise it is 0.
-func (in *input) overtakenAt(next message.Source) int64 {
-	if had := in.extents.present; in.extents.resumed {
-		if found := next.Offset - (had.Source.Offset + had.Length - in.earlier); found > in.offset.reach {
-			return found
-		}
+// judgeOffset strands what another program has read of the job's file, by where a new client has found the offset.
+// noted says that the last client has told where it left that. Otherwise it may have made any call that it was sent.
+func (in *input) judgeOffset(found int64, left message.OffsetLeft, noted bool) {
+	o, had, s := &in.offset, in.extents.present, &in.stranded
+	origin := had.Source.Offset + had.Length - in.earlier // of the stream, in the file
+	from, furthest := o.own+o.others, o.reach
+	if found -= origin; noted {
+		furthest = left.Offset - origin
+		s.read = s.read || left.Conflict || furthest < min(from, found)
 	}
-	return 0
+	switch {
+	case from < found && (furthest < found || noted && left.Others != o.others):
+		s.from, s.to = from, found
+	case found < min(from, furthest) && noted && (in.pace.contended || left.Others != 0): // it is another description, and the job's own has a reader
+		s.from, s.to = from, math.MaxInt64
+	}
 }
 
 // pass follows a move of the job's in the stream.

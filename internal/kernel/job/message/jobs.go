@@ -36,6 +36,7 @@ func (id JobID) Anchor(kernels int) int { return int(id % JobID(kernels)) }
 type Attach struct {
 	// Input is what the client has for stdin. It counts only if Resumes is 0.
 	Input Source
+	Left  OffsetLeft // likewise
 	Job   JobID
 	// Resumes, if not zero, is the first attachment of a client that had the job until its attachment expired.
 	// That is refused if another client has come since.
@@ -58,6 +59,15 @@ type Attach struct {
 	Serves bool
 	// Peek is for a client that only copies a finished job, and serves none of its folders. It is not kept waiting for a server.
 	Peek bool
+}
+
+// An OffsetLeft is what a client has noted on its host of a stdin that is a regular file. It counts only if the Nonce is that of the job's last client.
+type OffsetLeft struct {
+	Nonce uint64
+	// Offset is where that client has last left the file's, and Others is as in OffsetMoved.
+	Offset, Others int64
+	// Conflict says that another program has read bytes which the job had read ahead of the host.
+	Conflict bool
 }
 
 // A Sum is the checksum of a stream from its start.
