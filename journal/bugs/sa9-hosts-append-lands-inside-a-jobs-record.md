@@ -15,3 +15,11 @@ A round does not wait for that chunk: the writer may itself be waiting for outpu
 **Cost** One Change can have up to 16.5 MiB, and not 1 MiB.
 
 **Left** One write of over 16 MiB is still sent in parts, since the gateway must keep each Change whole in memory. A long append can also be cut if, between two of its chunks, the file is changed through a mapping or an overlapping folder, or has writes in place that are not yet flushed.
+
+Only one `write(2)` keeps other appenders out, so the server must have all the bytes first. [The reproducer](../../test/open/sa9-the-host-appends-inside-a-huge-write) stays. None of these was built:
+
+| option | verdict |
+|---|---|
+| One Change of any size | Up to 2 GiB in the gateway's memory and in each seat's log, for one call |
+| Append zeros, and fill them in | A reader that follows the file takes the zeros |
+| The server gathers the parts in a file, and appends that through a mapping | Right, and the one to try. A part must count as synced before it is in the folder, since the journal waits at 24 MiB. So the ledger must name that file, and a replay must take it up |

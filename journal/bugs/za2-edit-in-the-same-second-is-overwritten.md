@@ -12,4 +12,5 @@
 
 **Cost** On such a disk, what a job writes is read back. A file of which the server has no view, as of over 64 MiB, is fetched again. Other disks pay only for files of other users.
 
-**Left** On such a disk, an extended attribute that the host sets within the second of the last change is not seen until the file changes again.
+**Second fix** An extended attribute that the host set within the second of the last change was not seen until the file changed again. The server now keeps those that the chip has, and compares them at each look at a file whose times are coarse or fresh.
+That costs a `listxattr` for each such look, and memory only for files that have attributes. The test is `TestAnAttributeThatIsSetInTheSecondOfAJobsChangeIsSeen`.

@@ -181,6 +181,8 @@ func (a *attempt) setAttributes(f file, sets foldermsg.Attributes) error {
 			a.result.Note = fmt.Sprintf("the extended attributes of %s were not set, since its file system has none", a.hostPath(a.File.Path))
 		} else if err != nil {
 			return err
+		} else {
+			a.noteXattrs(a.chipID(f.status), a.Xattrs)
 		}
 	}
 	if sets&foldermsg.SetsMode != 0 && !f.isSymlink() && a.Mode&^unix.S_IFMT != f.perm() {

@@ -469,5 +469,6 @@ func (s *server) forgetOldCopies() {
 		}
 	}
 	maps.DeleteFunc(s.copies, func(id foldermsg.FileID, _ fileCopy) bool { return !named[underAnyAlias(id)] })
+	maps.DeleteFunc(s.xattrs, func(id foldermsg.FileID, _ image.Xattrs) bool { return !named[underAnyAlias(id)] })
 	s.copiesKept = len(s.copies)
 }

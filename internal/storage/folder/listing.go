@@ -245,6 +245,7 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 	}
 	for _, e := range l.Entries {
 		s.remember(d, e.Name, summaryOf(e.Stat))
+		s.noteXattrs(e.Stat.ID, e.Stat.Xattrs)
 	}
 	return l, nil
 }
@@ -272,7 +273,7 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 	if sc.rereadUpTo == anySize {
 		s.restoreCopy(place{dir: dir, name: name, found: st})
 	}
-	if !sc.all && d.told[name] == s.summarize(st) {
+	if s.compareXattrs(d, dir, name, st); !sc.all && d.told[name] == s.summarize(st) {
 		return e, false, nil
 	}
 	if st.isRegular() && (d.whole || len(sc.names) > 0) && d.told[name] != s.summarize(st) && s.keepReported(place{dir: dir, name: name, found: st}) == unix.ESTALE {

@@ -168,6 +168,7 @@ func (a *attempt) destroyed(st status) {
 	if st.isDir() || st.links == 1 {
 		a.dirty.remove(st)
 		delete(a.copies, st.id)
+		delete(a.xattrs, a.chipID(st))
 		delete(a.lastNames, st.id)
 		delete(a.kinships, st.id)
 		delete(a.views, st.id)

@@ -16,6 +16,7 @@ import (
 
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
 	"rookery/internal/wait"
 )
 
@@ -358,7 +359,8 @@ func (p *Pool) startLocked(folder foldermsg.Folder, top file, mounts *mountTable
 	s := &server{
 		pool: p, config: p.config, folder: folder, top: top, mounts: mounts, systems: known, life: ctx, stop: stop, dirty: newDirtySet(),
 		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
-		locks: map[foldermsg.Handle]*lockedFile{}, removed: map[foldermsg.Handle]int{},
+		xattrs: map[foldermsg.FileID]image.Xattrs{},
+		locks:  map[foldermsg.Handle]*lockedFile{}, removed: map[foldermsg.Handle]int{},
 	}
 	s.config.Contents = s.config.Contents.ForServer()
 	p.servers[folder] = s

@@ -83,7 +83,8 @@ type server struct {
 	jobsLimits []Limits // as in the last Guard
 	clock      clock
 	copies     map[foldermsg.FileID]fileCopy
-	copiesKept int // by the last forgetOldCopies
+	xattrs     map[foldermsg.FileID]image.Xattrs // see xattrs.go
+	copiesKept int                               // by the last forgetOldCopies
 	ledger     *ledger
 	dirty      *dirtySet
 	refuge     string
