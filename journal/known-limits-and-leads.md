@@ -238,7 +238,7 @@ Those that have a script are in [test/open](../test/open/README.md). These have 
 
 | of | what is left |
 |---|---|
-| sa9 | An append of over 256 KiB can be split if the file is mapped or written in place meanwhile, and one of over 16 MiB always can |
+| sa9 | An append of over 256 KiB can be split if the file is mapped or written in place meanwhile |
 | sa6 | Loads through a mapping can lag while a job writes that file without rest |
 | sa12 | In an append-only directory the host sees the name of an `O_TMPFILE` before its bytes |
 | za5 | Without fanotify, as in most containers, each input and lock takes a `stat` of every cached file. With 20,000, one script that had taken 160 s had not ended after 700 s, on a crowded host |
