@@ -65,6 +65,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [broken-links.md](broken-links.md): going round a link between two hosts or two instances, with no heartbeats.
 - [carrying-on.md](carrying-on.md): links, lost and slow hosts, minorities and loss of power, under load and on real machines.
 - [overload.md](overload.md): more than the chip can carry, and two ways to slow all processes alike, which both lost.
+- [an-overloaded-chip-is-only-slow.md](an-overloaded-chip-is-only-slow.md): bounds on flushes, rescuers, standbys and the looks of waiting clients.
 - [false-take-overs.md](false-take-overs.md): take-overs say why they began, which showed that trunks broke under load.
 - [full-hosts.md](full-hosts.md): what builds and the day wait for on 16 hosts, and the designs that missed its p99.
 - [slow-hosts.md](slow-hosts.md): the other hosts judge a slow network, and a keeper replays before it ousts.
