@@ -58,3 +58,24 @@ One run each, on a host whose load was 1.5 times its cores.
 
 By reading, the last is mostly the check of the folder that follows each call, so that the job sees what the writer had changed. It cannot be left out for bytes that look like the job's own:
 a compiler of the host's takes a jobserver's token, writes its output, and puts the same byte back.
+
+## A FIFO that only the job uses
+With those checks left out, 500 round trips took 0.9 and 1.3 s for 3.8 and 3.3 s. So they were seven tenths, and the rest is a trip to the client for each call.
+
+| option | verdict |
+|---|---|
+| Keep the bytes on the chip until inotify tells of another's `open` | As fast as c3ad71be, and not exact. Nothing can hold that `open` up, so a program that reads at once finds the FIFO empty, and one that writes overtakes the job's earlier bytes. Not built |
+| Let the client wait in a blocking `read` | Saves a trip of each hand-over, but a guest that waits for a stopped client could not be killed. Not built |
+| Look in `/proc` for other holders | It misses one that waits in `open`, and takes longer than most jobs' calls |
+| **Check only once another program has used the FIFO** | Chosen (`client/fifouse.go`). The client watches it with inotify, and counts its bytes |
+
+Events alone miss a call whose event has merged with the job's, and the count alone misses a token that has come back. Both fail only if a program's first read falls within a call of the job's, and its write has not yet returned. The job then sees that program's files some milliseconds late.
+
+Seconds for 500, in two runs in turn, with no chip up, on two cores of a host with a load of 150:
+
+| | c3ad71be | before | after |
+|---|--:|--:|--:|
+| a process writes a token and reads it | under 0.001 | 1.06, 0.99 | 0.40, 0.51 |
+| round trips between two guests | 0.009 | 2.38, 2.28 | 0.87, 1.04 |
+
+That is one trip for each call, which is the least that an exact answer takes, as [for stdin](another-reader-of-stdin.md). It costs an inotify instance for a command that opens a FIFO. An inherited one, or one whose end has hung up, is checked as before.

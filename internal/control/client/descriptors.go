@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -25,6 +26,7 @@ type descriptor struct {
 	flags   sharedFlags
 	pipe    bool
 	fifo    message.PipeID // is zero unless it is a pipe or a FIFO indeed, and needs no lock
+	use     *fifoUse       // needs no lock either
 	looks   uint64
 	seen    unix.Stat_t // after the last call
 	polls   polls
@@ -75,6 +77,7 @@ func (s *session) callDescriptor(ctx context.Context, m message.DescriptorCall) 
 		}
 		if m.Program == 0 && d != nil && d.pipe {
 			result.Looks = s.lookAtEnds(m.Descriptor, d)
+			result.Private = d.isPrivate(result.Looks) && slices.Contains([]message.CallKind{message.ReadCall, message.WriteCall, message.PollCall}, m.Kind)
 		}
 		asker.send(ctx, result)
 	}()
@@ -127,7 +130,7 @@ func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorRe
 	}
 	fd := d.numbers[0]
 	if d.pipe && m.Kind != message.CloseCall && m.Kind != message.LockCall {
-		return callPipe(fd, m, result)
+		return callPipe(fd, d.use, m, result)
 	}
 	switch m.Kind {
 	case message.ReadCall:

@@ -28,7 +28,7 @@ func (all *hostPrograms) open(wait context.Context, m message.DescriptorCall, re
 	}
 	d := &descriptor{numbers: []int{fd}, first: fd, appends: m.Open.Flags&unix.O_APPEND != 0, pipe: m.Open.Type == unix.S_IFIFO}
 	if result.Changed = true; d.pipe {
-		d.fifo = fifoID(fd)
+		d.fifo, d.use = fifoID(fd), all.fifos.watch(fd)
 	}
 	all.opened.Store(m.Descriptor, d)
 	return nil

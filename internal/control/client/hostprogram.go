@@ -25,6 +25,7 @@ type hostPrograms struct {
 	left []leftGroup
 	// opened has the *descriptor of each OpenCall by its number, and waits the context.CancelFunc of each call that is being made, by its serial.
 	opened, waits sync.Map
+	fifos         fifoUses
 }
 
 type hostProgram struct {
@@ -57,6 +58,7 @@ func (all *hostPrograms) close() {
 		g.forget()
 	}
 	all.bySerial, all.left = nil, nil
+	all.fifos.close()
 }
 
 func (p *hostProgram) closePipes() {

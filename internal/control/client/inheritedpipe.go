@@ -116,7 +116,7 @@ func peekAtPipe(fd int, data []byte) (int, error) {
 }
 
 // callPipe makes a call on a message.Pipe.
-func callPipe(fd int, m message.DescriptorCall, result *message.DescriptorResult) (err error) {
+func callPipe(fd int, use *fifoUse, m message.DescriptorCall, result *message.DescriptorResult) (err error) {
 	switch m.Kind {
 	case message.ReadCall, message.PeekCall:
 		data := make([]byte, min(m.Size, message.PieceSize))
@@ -124,11 +124,11 @@ func callPipe(fd int, m message.DescriptorCall, result *message.DescriptorResult
 		if m.Kind == message.PeekCall {
 			count, err = peekAtPipe(fd, data)
 		} else {
-			count, err = transferAtOnce(fd, data, false)
+			count, err = transferAtOnce(fd, use, data, false)
 		}
 		result.Bytes = data[:max(0, count)]
 	case message.WriteCall:
-		result.Count, err = transferAtOnce(fd, m.Bytes, true)
+		result.Count, err = transferAtOnce(fd, use, m.Bytes, true)
 	case message.UnreadCall:
 		result.Count, err = unix.IoctlGetInt(fd, unix.TIOCINQ)
 	case message.PipeSizeCall:
@@ -143,7 +143,7 @@ func callPipe(fd int, m message.DescriptorCall, result *message.DescriptorResult
 }
 
 // transferAtOnce reads or writes as with O_NONBLOCK, which it cannot set, since other programs share the description.
-func transferAtOnce(fd int, data []byte, writes bool) (int, error) {
+func transferAtOnce(fd int, use *fifoUse, data []byte, writes bool) (int, error) {
 	transfer, mode, event := unix.Read, unix.O_RDONLY, int16(unix.POLLIN)
 	if writes {
 		transfer, mode, event = unix.Write, unix.O_WRONLY, unix.POLLOUT
@@ -160,7 +160,7 @@ func transferAtOnce(fd int, data []byte, writes bool) (int, error) {
 	case stat.Mode&unix.S_IFMT == unix.S_IFIFO:
 		if own, err := unix.Open("/proc/self/fd/"+strconv.Itoa(fd), mode|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
 			defer unix.Close(own)
-			return transfer(own, data)
+			return use.transfer(writes, func() (int, error) { return transfer(own, data) })
 		}
 	}
 	if pollEvents(fd, event, 0) == 0 { // of a device, or another user's pipe. The call may still wait, if another program is quicker

@@ -199,7 +199,7 @@ func (h *hostCall) step(t *node.Task) error {
 		_ = h.changed.Wait(t)
 		return j.changed.Wait(t)
 	}
-	if h.result.Errno == 0 && (h.result.Changed || h.request.Kind == message.WriteCall && h.request.Program == 0 || h.request.Kind == message.LockCall) {
+	if h.result.Errno == 0 && !h.result.Private && (h.result.Changed || h.request.Kind == message.WriteCall && h.request.Program == 0 || h.request.Kind == message.LockCall) {
 		return j.checkFolders(t, &h.check)
 	}
 	return nil

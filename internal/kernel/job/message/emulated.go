@@ -130,6 +130,8 @@ type DescriptorResult struct {
 	Offset, Size, Mtime int64
 	// Changed says that the file is not as the last call left it, so the job may now know more of it than its folder does.
 	Changed bool
+	// Private says that it is a FIFO which no other program has used since the job opened it, so the call has shown nothing of the host.
+	Private bool
 	// Bytes have been read, or Count of them written. Obstacle is as in OutputState.
 	Bytes    []byte
 	Count    int
