@@ -77,6 +77,8 @@ type hostFile struct {
 	sharing sharing
 	// reopens counts its opens for writing, up to leastReopens.
 	reopens uint8
+	// wasClosed says that it has been open and then closed everywhere. It is kept only for a file that is homed elsewhere.
+	wasClosed bool
 	// offerAfter is when a server may next be asked to retain it.
 	offerAfter int64
 	// spared says that its home has found it nameless and unused while it was held. An open tells the gateway first, and would
@@ -374,6 +376,12 @@ func (g *gateway) release(n *node.Node, name node.Name) {
 		g.files.Delete(name)
 	}
 	n.Tell(name.Home, releaseInode{name})
+}
+
+// isReleased is also true of a file that has never had a record.
+func (g *gateway) isReleased(name node.Name) bool {
+	file := g.files.Look(name)
+	return file == nil || file.released
 }
 
 // A liveInode is what the inode of a file in a live folder has that others lack.
