@@ -103,6 +103,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [encoders.md](encoders.md): the encoders of messages and checkpoints are generated at first use.
 - [homes-that-move.md](homes-that-move.md): a home moves only when nobody else holds anything of it.
 - [placement.md](placement.md): where a new process goes.
+- [a-builds-driver.md](a-builds-driver.md): keeping ninja at its folder's gateway, why a tree's first object came so late, and one tree on 16 real hosts.
 - [spinning.md](spinning.md): a thread that waits in a loop gives way.
 - [objects-that-follow.md](objects-that-follow.md): pipes, socket pairs and counters go where they are used, and streams are sent ahead.
 - [bulk-reads.md](bulk-reads.md): reading a large file from another kernel, which asking ahead did not help.

@@ -168,3 +168,27 @@ func TestALiveFolderIsNeverBehindTheOutput(t *testing.T) {
 		return err
 	})
 }
+
+func TestAGatewayIsKeptForABuildsDriver(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/drivers.c")
+	config := guest.config(16, 0)
+	config.HostCores = 4
+	for _, which := range []string{"stays", "drawn", "logging", "others"} {
+		t.Run(which, func(t *testing.T) {
+			t.Parallel()
+			chip := sim.New(sim.Options{Kernels: len(config.Cores), Unsynced: true, Factory: guest.factoryOf(config)})
+			defer chip.Close()
+			if _, err := serveFolder(chip); err != nil {
+				t.Fatal(err)
+			}
+			finish, err := startJob(chip, "ok\n", guest.withFolder(message.Start{Args: []string{"/guest", which}}))
+			if err == nil {
+				err = finish()
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}

@@ -41,7 +41,7 @@ const (
 	Companions                   // fs/folder_companions.go: the fetched files beside one that is read are granted with it
 	Pickups                      // fs/folder_pickup.go: a gateway asks for a new file at its close, if its own processes have used the like
 	PostedUnlinks                // fs/folder_unlink.go: the removal of a file that nobody holds does not wait for its home
-	SparedGateway                // fs/folder_crowd.go: a gateway for which many write keeps programs away
+	SparedGateway                // fs/folder_crowd.go, sched/driver.go: a gateway for which many write keeps programs away, and has their driver
 	Announcements                // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                    // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                  // fs/prefix.go: all names with one prefix are lent

@@ -36,3 +36,31 @@ func TestAKernelIsGrantedTheHeadersThatOthersHaveRead(t *testing.T) {
 		c.wantText(second, "/a/"+name(headers-1), "edited")
 	})
 }
+
+// A job whose output is a file of the host's looks at each file's number before it uses the name.
+func TestAStatBringsItsNeighboursThoughTheJobHasAliases(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+		const sources, afar = 40, 2
+		name := func(i int) string { return fmt.Sprint("sub/", i, ".c") }
+		for i := range sources {
+			c.host.write(name(i), "text")
+		}
+		c.check()
+		stat := func(i int) { c.must(afar, step(c.path("/a/"+name(i)).Stat)) }
+		c.job = c.job.WithAliases([]Alias{{}})
+		stat(0)
+		clear(part.Of(c.Nodes[afar]).attributes) // as when they have grown too many
+		asked := 0
+		c.Observe = func(m nodetest.Message) {
+			if m.From == afar {
+				asked++
+			}
+		}
+		for i := range sources {
+			stat(i)
+		}
+		if c.Observe = nil; asked > 2 {
+			t.Errorf("%d stats have sent %d messages", sources, asked)
+		}
+	})
+}

@@ -8,9 +8,8 @@ import (
 // Every build waits for its gateway many times in each compile, and so would wait for the slices and checkpoints of a compiler there.
 // So a gateway for which many kernels write asks the scheduler to keep programs away. See journal/waves.md and journal/cheaper-builds.md.
 
-// It is crowded for two periods after one in which leastCrowd kernels have flushed. On one host that takes only leastOnOneHost,
-// since it loses no core by it if it has more kernels than cores.
-const leastCrowd, leastOnOneHost, crowdPeriod = 24, 8, node.Second
+// It is crowded for two periods after one in which a crowd of kernels has flushed.
+const crowdPeriod = node.Second
 
 // A crowd has the kernels that have flushed in the present period.
 type crowd struct {
@@ -19,17 +18,10 @@ type crowd struct {
 }
 
 func (c *crowd) note(n *node.Node, writer node.ID) {
-	least := leastCrowd
-	if !n.Config.ManyHosts {
-		if cores := n.Config.HostCores; cores == 0 || n.Kernels() <= cores {
-			return
-		}
-		least = leastOnOneHost
-	}
 	if n.Now() >= c.ends {
 		*c = crowd{ends: n.Now() + crowdPeriod}
 	}
-	if c.kernels.Add(writer); len(c.kernels) >= least && n.Switches.Use(tuning.SparedGateway) {
+	if c.kernels.Add(writer); n.IsCrowd(len(c.kernels)) && n.Switches.Use(tuning.SparedGateway) {
 		n.ServingUntil = max(n.ServingUntil, c.ends+2*crowdPeriod)
 	}
 }

@@ -12,12 +12,12 @@ func TestOnlyManyWritersOnManyHostsCrowdAGateway(t *testing.T) {
 		gap                int64
 		manyHosts, crowded bool
 	}{
-		{leastCrowd, node.Millisecond, true, true}, {leastCrowd, node.Millisecond, false, false},
-		{leastCrowd - 1, node.Millisecond, true, false}, {4 * leastCrowd, crowdPeriod / 8, true, false},
+		{node.LeastCrowd, node.Millisecond, true, true}, {node.LeastCrowd, node.Millisecond, false, false},
+		{node.LeastCrowd - 1, node.Millisecond, true, false}, {4 * node.LeastCrowd, crowdPeriod / 8, true, false},
 	} {
 		n := node.New(0, node.Host{Config: &node.Config{ManyHosts: c.manyHosts, Cores: make([]node.Core, c.writers)}})
 		var crowd crowd
-		for i := range 4 * leastCrowd {
+		for i := range 4 * node.LeastCrowd {
 			n.BeginWindow(node.Second+int64(i)*c.gap, 1)
 			crowd.note(n, node.ID(i%c.writers))
 		}
@@ -35,7 +35,7 @@ func TestOneHostSparesItsGatewayOnlyIfItHasKernelsToSpare(t *testing.T) {
 	for _, c := range []struct {
 		kernels, writers int
 		crowded          bool
-	}{{cores + 1, leastOnOneHost, true}, {cores + 1, leastOnOneHost - 1, false}, {cores, cores, false}} {
+	}{{cores + 1, node.LeastCrowdOnOneHost, true}, {cores + 1, node.LeastCrowdOnOneHost - 1, false}, {cores, cores, false}} {
 		n := node.New(0, node.Host{Config: &node.Config{HostCores: cores, Cores: make([]node.Core, c.kernels)}})
 		n.BeginWindow(node.Second, 1)
 		var crowd crowd

@@ -69,6 +69,12 @@ func countOpen(n *node.Node, r *Ref, more int32) {
 	}
 }
 
+// UsesOwnFiles reports whether a file of a live folder is open on a kernel that has made it, and is its home.
+func UsesOwnFiles(n *node.Node) bool {
+	files := slices.SortedFunc(maps.Keys(openFilesPart.Of(n).counts), openFile.compare)
+	return slices.ContainsFunc(files, func(f openFile) bool { return f.inode.Home == n.ID && f.folder.Gateway != n.ID })
+}
+
 type heldTimer struct{ at int64 }
 
 func (r *heldTimer) Serve(t *node.Task) (any, error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
 )
 
 // A script's pipelines are mostly of programs that end sooner than they could be moved. A compiler's driver is as quick, but it should
@@ -33,6 +34,28 @@ func (l *lifetimes) note(program fs.Ref, cost Cost) {
 // SeemsBrief reports whether the last run of the process's program was.
 func (p *Process) SeemsBrief() bool {
 	return slices.Contains(p.table.lifetimes.brief, p.attributes.ExeFile.Ref)
+}
+
+// ParentHere returns its parent, if both are homed on this kernel.
+func (p *Process) ParentHere() *Process {
+	if !p.atHome() {
+		return nil
+	} else if parent := p.table.processes[p.attributes.Parent]; parent != nil && parent.atHome() {
+		return parent
+	}
+	return nil
+}
+
+// Brood counts the children that it has yet to wait for. It is known only at the home.
+func (p *Process) Brood() int { return len(p.children) }
+
+// Gateway returns that of the live folder in which a Solitary process works, if it does.
+func (p *Process) Gateway() (_ node.ID, has bool) {
+	if !p.Solitary() {
+		return 0, false
+	}
+	v := &p.attributes.FS.Cwd.Volume
+	return v.Anchor, v.Kind == fs.Live
 }
 
 // KinHere counts the process's siblings and uncles that live on this kernel. It passes over very large families.

@@ -143,6 +143,15 @@ type Stage struct {
 	IsKnown, Stays bool
 }
 
+// Detours are a thread's calls on names that have waited for its folder's gateway: see sched/driver.go.
+type Detours struct {
+	Count uint64
+	// Ticks and FileCalls are the thread's, as of the last.
+	Ticks, FileCalls uint64
+	// AsksAfter is when it may next ask to go there.
+	AsksAfter int64
+}
+
 // Plans is the scheduler's record of a thread on this kernel.
 type Plans struct {
 	// Reservation names the room that is kept for it on another kernel, if any.
@@ -192,8 +201,9 @@ type Plans struct {
 	// Refused is when its home last had no room for it.
 	Refused int64
 	// Streak counts its calls in close succession that have waited for Callee.
-	Streak uint64
-	Callee node.ID
+	Streak  uint64
+	Callee  node.ID
+	Detours Detours
 	// FileCalls counts its reads and writes since it came here.
 	FileCalls uint64
 	Stage     Stage

@@ -136,6 +136,10 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) (held bool) {
 	} else if isDrawn(t) {
 		t.Plans.Streak++ // so that it asks once
 		d.reason, d.wish = drawn, wish{affinity: node.Set{t.Plans.Callee}, load: onlyIfIdle, mostMoved: mostMovedToBalance, patience: placePatience}
+	} else if gateway, due := s.isDrawnToGateway(t); due {
+		t.Plans.Detours.Count, t.Plans.Detours.AsksAfter = 0, n.Now()+drawPause
+		d.reason = drawn
+		d.wish = wish{affinity: node.Set{gateway}, load: onlyIfIdle, drives: s.drives(p), mostMoved: mostMovedToGateway, patience: reservationTime}
 	}
 	return false
 }
@@ -145,7 +149,11 @@ func (s *Scheduler) rivals(t *proc.Thread, newborn bool) int {
 	if !newborn {
 		return 0
 	}
-	others := s.table.Queue.Len() - s.passersBy(t.Process.Job) + s.node.Service()
+	others := s.table.Queue.Len() - s.passersBy(t.Process.Job)
+	if parent := t.Process.ParentHere(); parent != nil {
+		others += s.makeWayFor(parent)
+	}
+	others += s.node.Service()
 	if others == 0 && t.Plans.Trial != proc.TrialDue && t.Process.KinHere() >= manyKin && s.node.Switches.Use(tuning.SettledScripts) {
 		return 1
 	}

@@ -21,15 +21,26 @@ type errand struct {
 }
 
 func (e *errand) begin(t *proc.Thread, now int64) {
-	number := t.Registers.X[abi.RegA7]
-	if number >= uint64(len(abi.SyscallNames)) {
-		return
-	}
-	switch abi.SyscallNames[number] {
-	case "openat", "newfstatat", "statx", "faccessat", "readlinkat", "unlinkat", "getcwd", "ioctl", "close",
-		"dup3", "write", "fstat", "renameat2", "getdents64", "fchmodat", "execve", "chdir":
+	if isErrand(t) {
 		*e = errand{t.TID, t.Process.Job, now + longestErrand}
 	}
+}
+
+// isErrand is for a thread that waits in a call.
+func isErrand(t *proc.Thread) bool {
+	switch callName(t) {
+	case "openat", "newfstatat", "statx", "faccessat", "readlinkat", "unlinkat", "mkdirat", "getcwd", "ioctl", "close",
+		"dup3", "write", "fstat", "renameat2", "getdents64", "fchmodat", "execve", "chdir":
+		return true
+	}
+	return false
+}
+
+func callName(t *proc.Thread) string {
+	if number := t.Registers.X[abi.RegA7]; number < uint64(len(abi.SyscallNames)) {
+		return abi.SyscallNames[number]
+	}
+	return ""
 }
 
 func (e *errand) end(t *proc.Thread) {

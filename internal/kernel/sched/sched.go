@@ -30,6 +30,9 @@ type Scheduler struct {
 	stalled int64
 	// errand is that of such a thread.
 	errand errand
+	// driver is the last one that has had this kernel kept for it, until drivenUntil: see driver.go.
+	driver      proc.PID
+	drivenUntil int64
 	// warmUntil: see warmth.go.
 	warmUntil int64
 
@@ -81,6 +84,7 @@ func (s *Scheduler) EndWindowInputs() { s.naps.WakeAll() }
 func (s *Scheduler) Stalled(t *proc.Thread, calling bool) {
 	if calling {
 		extendStreak(t)
+		s.countDetour(t)
 	}
 	if t.Plans.Stalled = t.Ticks; !s.isBrief(t) {
 		s.stalled = s.node.Now()

@@ -45,6 +45,8 @@ type seek struct {
 	// Load is the load of the kernel that the thread would leave, with it, or 0 if it goes however busy
 	// the other is.
 	Load int
+	// Drives says that the process is a driver, which asks its gateway: see driver.go.
+	Drives bool
 	// Seen starts with the kernel that asks.
 	Seen []sighting
 
@@ -77,7 +79,7 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 	if r.reservation == (node.Name{}) {
 		noteLoads(n, r.Seen) // so the last kernel with too many hears of the last with too few
 		load, bytes, fits := max(s.demand(r.Job), s.siblings(r), s.restingStages(r)), uint64(0), false
-		if r.suits(load) {
+		if r.suits(load) || r.Drives && s.welcomesDriver(r) {
 			var err error
 			if bytes, fits, err = r.findRoom(t); err != nil {
 				return nil, err
@@ -91,7 +93,9 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 			return verdict{Seen: r.Seen}, nil
 		}
 		r.reservation, n.Warm = s.reserve(&s.reservations, bytes), false
-		s.UpdateLoad()
+		if s.UpdateLoad(); r.Drives {
+			s.keepFor(r.Process.PID)
+		}
 	}
 	if r.Join {
 		if err := s.table.Join(t, &r.joining, r.Process); err == node.ErrWait {
@@ -218,7 +222,8 @@ type Search struct {
 // wish is what a Search looks for.
 type wish struct {
 	affinity node.Set
-	load     int // as in seek
+	load     int  // as in seek
+	drives   bool // likewise
 	// mostMoved is the most memory that is worth sending to keep the process whole.
 	mostMoved uint64
 	patience  int64 // or machine.Never
@@ -243,7 +248,7 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 		}
 		r = &seek{
 			Process: p.Address(), Job: p.Job, Join: search.join, Bytes: search.bytes, Insist: insist, Affinity: w.affinity, Needs: t.Needs,
-			Load: w.load, Seen: []sighting{{Kernel: n.ID}}, Follows: follows, Deadline: search.deadline,
+			Load: w.load, Drives: w.drives, Seen: []sighting{{Kernel: n.ID}}, Follows: follows, Deadline: search.deadline,
 		}
 		var found bool
 		if search.first, found = Of(n).choose(r); !found {
