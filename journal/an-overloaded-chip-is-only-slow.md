@@ -36,6 +36,15 @@ A checkpoint's ticket was left to a keeper, and taken back after 500 ms even if 
 Each of the first three that were built has a row of `TestLatenessMakesNoMoreCoordinators`, where 64 kernels have one coordinator.
 **Our first version could go round for ever.** With stretched waits, the first keeper's five seconds were over before the fourth had been tried. Those that a request has passed over now stay out until it has ended.
 
+**And it made real faults slower on a shared machine.** The crowd counted threads on cores that the chip may not use. Now it does so only while the chip's own cores are never idle (`instance/crowd.go`).
+The longest gap in a job's output, in seconds, on 32 kernels and four cores of a machine with a load of 70 to 160, in turn with the old program:
+
+| | before, seven runs | first version, three | now, four |
+|---|--:|--:|--:|
+| the first keeper is paused | 0.05 to 0.07 | 0.05 to 0.28 | 0.04 to 0.05 |
+| two keepers are paused | 0.23 to 0.29 | 0.23 to 0.72 | 0.23 to 0.25 |
+| the first is killed | 0.02 to 0.06 | 0.02 to 0.04 | 0.02 to 0.04 |
+
 ## Standbys
 | in the simulator | before | after |
 |---|--:|--:|
@@ -58,5 +67,5 @@ The old figures grow with hosts and instances, and the new do not. Caching each 
 
 ## What was left
 - **No bound on take-overs was added.** With the rescuers gone there was no false one, even at 256 kernels on one core. One late keeper cannot win an election alone.
-- **The crowd is the whole machine's runnable threads over this process's cores.** That is too much where the chip is confined to a part of a busy machine, as in these runs, and it does not show stolen time.
+- **The crowd is the whole machine's runnable threads.** That is too much where the chip fills a part of a busy machine, as in these runs, and it does not show stolen time.
 - **1,000 kernels on 13 cores were not run again,** nor were the standbys and clients on real machines.

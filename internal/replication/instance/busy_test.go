@@ -33,3 +33,15 @@ func TestTheLineOfEveryCoreIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdOnOtherCoresIsNone(t *testing.T) {
+	for _, c := range []struct {
+		cores int
+		busy  float64
+		want  int
+	}{{2, 0.5, 10}, {2, 1, 160}, {32, 0, 10}} {
+		if got := (&crowd{allCores: 32}).onEachOf(c.cores, 320, func() float64 { return c.busy }); got != c.want {
+			t.Errorf("on %d cores that are %v busy it finds %d threads each, not %d", c.cores, c.busy, got, c.want)
+		}
+	}
+}

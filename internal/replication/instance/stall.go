@@ -2,6 +2,7 @@ package instance
 
 import (
 	"log"
+	"runtime"
 	"runtime/debug"
 	"time"
 )
@@ -27,7 +28,7 @@ func (w *stallWatch) note(from int64, where string) {
 	w.since = now()
 	if stall := time.Duration(w.since - from); from != 0 && stall >= notableStall {
 		log.Printf("the loop stood still for %v %s; the collector had stopped all goroutines for %v of that, and %d threads want each core",
-			stall.Round(time.Millisecond), where, collectorPauses(stall).Round(time.Millisecond), crowd())
+			stall.Round(time.Millisecond), where, collectorPauses(stall).Round(time.Millisecond), runnable()/runtime.NumCPU())
 	}
 }
 
