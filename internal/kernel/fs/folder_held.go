@@ -69,10 +69,12 @@ func countOpen(n *node.Node, r *Ref, more int32) {
 	}
 }
 
-// UsesOwnFiles reports whether a file of a live folder is open on a kernel that has made it, and is its home.
+// UsesOwnFiles reports whether a guest has a file of a live folder open on a kernel that has made it, and is its home.
 func UsesOwnFiles(n *node.Node) bool {
-	files := slices.SortedFunc(maps.Keys(openFilesPart.Of(n).counts), openFile.compare)
-	return slices.ContainsFunc(files, func(f openFile) bool { return f.inode.Home == n.ID && f.folder.Gateway != n.ID })
+	o := openFilesPart.Of(n)
+	return slices.ContainsFunc(slices.SortedFunc(maps.Keys(o.counts), openFile.compare), func(f openFile) bool {
+		return f.inode.Home == n.ID && f.folder.Gateway != n.ID && int(o.counts[f]) > count(o.kept[f] != nil)
+	})
 }
 
 type heldTimer struct{ at int64 }
