@@ -71,3 +71,19 @@ func TestAFileIsNotKeptWhenThatWouldShow(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeptFileDoesNotCountAsInUse(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		s.letsGo = true
+		const on = 2
+		c.write(on, "/a/lock", abi.O_CREAT, "")
+		if c.keep(on, "/a/lock"); UsesOwnFiles(c.Nodes[on]) {
+			t.Error("a closed file is in use")
+		}
+		file := c.must(on, c.path("/a/lock").opening(abi.O_WRONLY)).(caps.Ticket)
+		if !UsesOwnFiles(c.Nodes[on]) {
+			t.Error("an open file is not")
+		}
+		file.Drop(c.Nodes[on])
+	})
+}

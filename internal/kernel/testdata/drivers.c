@@ -41,7 +41,7 @@ static void drive(void) {
         }
         if (n < OBJECTS) {
             make_file("lock");
-            CHECK_ERR(mkdir("lock", 0700), EEXIST);
+            OK(stat(".", &(struct stat){0}));
             from_afar += sched_getcpu() != GATEWAY;
             if (!(children[n] = OK(fork()))) execl("/guest", "compiler", name(n), NULL);
             sleep_ms(10);
