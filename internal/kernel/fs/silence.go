@@ -12,7 +12,7 @@ import (
 // But changes are many. So the anchor grants a kernel the job's silence, which says that the client has written all, and a print recalls that.
 // spec/silence is the model.
 //
-// Invariant: when a print takes effect, no kernel has the job's silence, and each file that the job's mappings could store to is write-protected.
+// Invariant: when a print returns, no kernel has the job's silence from before it, and each file that the job's mappings could store to has been write-protected.
 
 func init() {
 	codec.Register((*awaitSilence)(nil), silenceGrant{}, (*endSilence)(nil), (*silenceTimer)(nil), silenceLapsed{}, (*silenceRecall)(nil), (*hushTimer)(nil), (*protectFile)(nil))
@@ -274,17 +274,30 @@ func (l silenceLapsed) Deliver(n *node.Node, from node.ID) {
 	}
 }
 
-// BreakSilence returns nil if a job may print in this step, and otherwise ErrWait. It is for the job's anchor, and waits for no guest, nor long for a client.
-func BreakSilence(t *node.Task, job node.Name) error {
+// A Breaking is the recall that a print needs. Its zero value is over.
+type Breaking struct{ given *givenSilence }
+
+// BeginPrint returns nil if a job may add to its output in this step, and otherwise ErrWait. The call must then wait for the Breaking, and
+// nothing in the chip may show the print meanwhile. It is for the job's anchor, and waits for no guest, nor long for a client.
+func BeginPrint(t *node.Task, job node.Name) (Breaking, error) {
 	given := silencesPart.Of(t.Node).given[job]
-	if given == nil {
-		return nil
-	}
-	if !given.recalling && t.Node.Now() >= given.hushedUntil {
+	switch {
+	case given == nil || given.recalling:
+	case t.Node.Now() < given.hushedUntil:
+		return Breaking{}, given.recalled.Wait(t)
+	default:
 		given.recalling = true
 		t.Node.Spawn(&silenceRecall{job: job})
 	}
-	return given.recalled.Wait(t)
+	return Breaking{given}, nil
+}
+
+// Wait returns nil or ErrWait.
+func (b Breaking) Wait(t *node.Task) error {
+	if b.given != nil && b.given.recalling {
+		return b.given.recalled.Wait(t)
+	}
+	return nil
 }
 
 type silenceRecall struct {
@@ -302,6 +315,7 @@ func (r *silenceRecall) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	delete(all, r.job)
+	given.recalling = false
 	given.recalled.WakeAll()
 	return nil, nil
 }

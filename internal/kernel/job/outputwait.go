@@ -12,7 +12,7 @@ import (
 // write to the same file or pipe. It waits for no client that it does not have.
 
 func init() {
-	codec.Register((*awaitingOutput)(nil))
+	codec.Register((*awaitingOutput)(nil), (*printed)(nil))
 	fs.AwaitOutput = func(job node.Name, how fs.Awaiting) node.Request { return &awaitingOutput{Job: job, How: how} }
 }
 
@@ -49,12 +49,33 @@ func (j *job) outputLeft() fs.OutputLeft {
 	return fs.LaterOutput
 }
 
-// mayPrint returns nil if a guest's call may add to the output in this step, and otherwise ErrWait.
-func (out *output) mayPrint(t *node.Task) error {
+func (out *output) beginPrint(t *node.Task) (fs.Breaking, error) {
 	if out.job == nil || out.job.root == nil {
-		return nil
+		return fs.Breaking{}, nil
 	}
-	return fs.BreakSilence(t, out.job.root.Job)
+	return fs.BeginPrint(t, out.job.root.Job)
+}
+
+// mayPrint returns nil if a guest's call may add to the output and return in this step, and otherwise ErrWait.
+func (out *output) mayPrint(t *node.Task) error {
+	breaking, err := out.beginPrint(t)
+	if err != nil {
+		return err
+	}
+	return breaking.Wait(t)
+}
+
+// printed is the state of a write to a pipe whose bytes are on their way to the client, beside the recall of the job's silence.
+type printed struct {
+	count    int
+	breaking fs.Breaking
+}
+
+func (p *printed) wait(t *node.Task) (int, error) {
+	if err := p.breaking.Wait(t); err != nil {
+		return 0, err
+	}
+	return p.count, nil
 }
 
 // BeforeShow implements terminal.Screen.

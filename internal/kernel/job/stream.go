@@ -269,6 +269,9 @@ func (out *output) room(t *node.Task, wanted int) int {
 }
 
 func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	if p, begun := c.State.(*printed); begun {
+		return p.wait(t)
+	}
 	switch {
 	case out.failed:
 		return 0, abi.EIO
@@ -282,12 +285,17 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if room < whole {
 		return 0, out.activity.Wait(t, c.Nonblocking())
 	}
-	if err := out.mayPrint(t); err != nil {
+	breaking, err := out.beginPrint(t)
+	if err != nil {
 		return 0, err
 	}
 	data = data[:min(len(data), room)]
-	out.put(t.Node, message.Edit{}, data)
-	return len(data), nil
+	if out.put(t.Node, message.Edit{}, data); breaking == (fs.Breaking{}) {
+		return len(data), nil
+	}
+	p := &printed{len(data), breaking}
+	c.State = p
+	return p.wait(t)
 }
 
 // put is the one way into the transcript.
