@@ -93,6 +93,9 @@ func (l *Line) Unlock(t *node.Task) {
 	}
 }
 
+// EndTurn is Unlock for whichever task has the turn.
+func (l *Line) EndTurn() { l.Unlock(l.queue[0]) }
+
 // HandOver gives the turn to another task, ahead of those that wait. That task ends it with Unlock.
 func (l *Line) HandOver(to *node.Task) { l.queue[0] = to }
 

@@ -24,7 +24,7 @@ import (
 // This file has the gateway's state, and mounts. folder_naming.go says which folder a new job gets, and folder_terms.go which server.
 // folder_server.go has the conversation with a server, and folder_journal.go the
 // changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go, folder_sparse.go and folder_ahead.go, brought
-// up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
+// up to date in folder_merge.go, written through in folder_names.go and folder_made.go, and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
 // folder_open.go, folder_retained.go, folder_kept.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,

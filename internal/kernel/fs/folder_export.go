@@ -91,8 +91,8 @@ func (r *readPart) Serve(t *node.Task) (any, error) {
 	if in == nil {
 		return nil, abi.ENOENT
 	}
-	if err := in.line.Lock(t); err != nil {
-		return nil, err
+	if in.Size > 0 && in.line.Lock(t) != nil { // the maker of an empty one may have the turn, and wait for a server
+		return nil, node.ErrWait
 	}
 	start := min(r.Offset, in.Size)
 	if in.object != nil {

@@ -14,7 +14,7 @@ import (
 // then makes it on the chip. So O_EXCL, mkdir and rename are atomic among the host's programs too, and the host's errors are the call's.
 
 func init() {
-	codec.Register((*nameChange)(nil), (*makeAtGateway)(nil), madeAtGateway{}, takeMade{})
+	codec.Register((*nameChange)(nil), (*makeAtGateway)(nil), madeAtGateway{})
 }
 
 // A hostPart is a nameChange or a firstLink.
@@ -37,6 +37,8 @@ type nameChange struct {
 	ofDraft, modeFollows bool
 	// keepsNumber says that a new file is not to take the host's.
 	keepsNumber bool
+	// hasMakersTurn is as in folder_made.go.
+	hasMakersTurn bool
 
 	flush         node.Ask
 	flushDoomed   node.Ask
@@ -285,42 +287,6 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 	}
 }
 
-// tellMade is seen through before the name is given, so no guest finds another number by it.
-func (c *nameChange) tellMade(t *node.Task, g *gateway, name node.Name) {
-	file := g.files.Get(name)
-	if c.made.Number == 0 || file.seen.ID == (foldermsg.FileID{}) { // no server has answered, or the host has taken it away at once
-		return
-	}
-	if c.modeFollows {
-		c.made.Mode = 0
-	}
-	if c.keepsNumber {
-		c.made.Number = 0
-	}
-	if file.mode&abi.S_IFMT == abi.S_IFSOCK { // what is bound to it does not keep its inode, so the host's number could come again too soon
-		c.made.Number = 0
-	}
-	if file.number, c.made.Volume = c.made.Number, c.volume; c.made.Mode != 0 {
-		file.mode = file.mode&^0o777 | c.made.Mode&0o777
-	}
-	c.links.Ask(t, name.Home, &update{File: Ref{c.volume, name}, Edit: c.made})
-}
-
-// takeMade is the Edit that gives a new file its numbers on the host, and any rights that a default ACL has given it there.
-type takeMade struct {
-	Volume         Volume
-	Number, Device uint64
-	Mode           uint32 // or 0
-}
-
-func (e takeMade) apply(_ *node.Task, in *inode) (any, error) {
-	if in.Number, in.HostDevice = e.Number, e.Device; e.Mode != 0 {
-		in.Mode = in.Mode&^0o777 | e.Mode&0o777
-		in.Denied, in.live.filler = e.Volume.deniedBy(in.Mode), e.Volume.fillerOf(in.Mode)
-	}
-	return nil, nil
-}
-
 func (g *gateway) link(name node.Name, at hostName) {
 	g.addName(name, at)
 	g.files.Get(name).links++
@@ -374,7 +340,10 @@ func (r *addName) writeThrough(t *node.Task) error {
 	case r.From != nil:
 		r.host = &nameChange{op: foldermsg.Link, volume: v, names: [...]hostName{r.From.hostName(), r.At.hostName()}, entries: [2]Entry{r.Entry}}
 	case r.New:
-		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, masked: r.Masked, mtime: r.Mtime, flags: r.OpenFlags, keepsNumber: r.Seeded}
+		r.host = &nameChange{
+			op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, masked: r.Masked, mtime: r.Mtime,
+			flags: r.OpenFlags, keepsNumber: r.Seeded, hasMakersTurn: isMadeAfar(&v, r.Entry.Inode),
+		}
 	default:
 		link := newFirstLink(t.Node, r.At, r.Entry)
 		r.host, link.create.keepsNumber = link, r.Seeded

@@ -11,13 +11,13 @@ import (
 	"rookery/internal/kernel/node/nodetest"
 )
 
-// trips makes a call at the gateway, and counts the trips in a row that it waits for. The host answers only when the kernels are at rest.
-func (c *liveChip) trips(a action) (answer any, toKernels, toHost int) {
+// trips makes a call, and counts the trips in a row that it waits for. The host answers only when the kernels are at rest.
+func (c *liveChip) trips(on node.ID, a action) (answer any, toKernels, toHost int) {
 	c.t.Helper()
-	call, s := c.Start(testGateway, a), c.servers[0]
+	call, s := c.Start(on, a), c.servers[0]
+	hops := 0
 	for !call.Done {
-		hops := c.Settle().Hops
-		if toKernels += hops / 2; call.Done {
+		if hops += c.Settle().Hops; call.Done {
 			break
 		} else if len(s.inbox) == 0 {
 			c.t.Fatal("a call never returned")
@@ -32,7 +32,7 @@ func (c *liveChip) trips(a action) (answer any, toKernels, toHost int) {
 	if call.Err != nil {
 		c.t.Fatal(call.Err)
 	}
-	return call.Answer, toKernels, toHost
+	return call.Answer, hops / 2, toHost
 }
 
 // compile makes an object and its list of headers, and lets all messages arrive.
@@ -50,9 +50,9 @@ func TestADriverAtTheGatewayWaitsOnlyForTheHostsUnlink(t *testing.T) {
 			object := fmt.Sprint("/a/sub/", i, ".o")
 			c.compile(node.ID(i%2*2), object)
 			c.renewTrust(testGateway)
-			stat, looking, _ := c.trips(step(c.path(object).Stat))
-			text, reading, opening := c.trips(c.path(object + ".d").reading())
-			_, removing, onHost := c.trips(c.path(object + ".d").removing(false))
+			stat, looking, _ := c.trips(testGateway, step(c.path(object).Stat))
+			text, reading, opening := c.trips(testGateway, c.path(object + ".d").reading())
+			_, removing, onHost := c.trips(testGateway, c.path(object + ".d").removing(false))
 			if size := stat.(abi.Stat).Size; size != int64(len(object)) || text != "headers of "+object || c.host.find(object[3:]+".d") != nil {
 				t.Fatalf("%s has %d bytes and %q", object, size, text)
 			}
@@ -88,36 +88,41 @@ func TestPickupsEndWhenNobodyUsesThem(t *testing.T) {
 	})
 }
 
-// The file's home hears nothing from the gateway for as long as anything else can happen.
+// The kernels beside the gateway, for a file that one has made and the other uses.
+const makersKernel, usersKernel = 2, 0
+
+// stepSlowly may deliver any message but one from the gateway to the maker.
+func (c *liveChip) stepSlowly() {
+	s, from, to := c.servers[0], c.anyKernel(), c.anyKernel()
+	switch {
+	case from != to && (from != testGateway || to != makersKernel):
+		c.DeliverNext(nodetest.Link{From: from, To: to})
+	case len(s.inbox) > 0:
+		s.step()
+	case len(s.outbox) > 0:
+		c.fromServer(s.peer, s.outbox[0])
+		s.outbox = s.outbox[1:]
+	}
+}
+
+// awaitSlowly lets the maker hear from the gateway only when nothing else has happened for long.
+func (c *liveChip) awaitSlowly(call *nodetest.Call) {
+	for steps := 1; !call.Done; steps++ {
+		if c.stepSlowly(); steps%200 == 0 && !c.DeliverNext(nodetest.Link{From: testGateway, To: makersKernel}) {
+			c.pass(10 * node.Millisecond)
+		} else if steps > 100_000 {
+			c.t.Fatal("a call never returned")
+		}
+	}
+}
+
 func TestNobodyCountsALinkAfterItsUnlinkHasReturned(t *testing.T) {
-	const home, user = 2, 0
-	slow := nodetest.Link{From: testGateway, To: home}
 	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
-		stepSlowly := func() {
-			links := []nodetest.Link{{From: user, To: home}, {From: home, To: user}, {From: user, To: testGateway}, {From: testGateway, To: user}, {From: home, To: testGateway}}
-			if i := c.random.IntN(len(links) + 2); i < len(links) {
-				c.DeliverNext(links[i])
-			} else if len(s.inbox) > 0 {
-				s.step()
-			} else if len(s.outbox) > 0 {
-				c.fromServer(s.peer, s.outbox[0])
-				s.outbox = s.outbox[1:]
-			}
-		}
-		await := func(call *nodetest.Call) {
-			for steps := 1; !call.Done; steps++ {
-				if stepSlowly(); steps%200 == 0 && !c.DeliverNext(slow) {
-					c.pass(10 * node.Millisecond)
-				} else if steps > 100_000 {
-					t.Fatal("a call never returned")
-				}
-			}
-		}
 		for i := range 100 {
 			object := fmt.Sprint("/a/", i, ".o")
-			c.compile(home, object)
+			c.compile(makersKernel, object)
 			s.users = [...]foldermsg.Users{foldermsg.NoUsers, foldermsg.UnknownUsers}[c.random.IntN(2)]
-			name, on := object+".d", [...]node.ID{user, user, home}[c.random.IntN(3)]
+			name, on := object+".d", [...]node.ID{usersKernel, usersKernel, makersKernel}[c.random.IntN(3)]
 			c.wantText(testGateway, name, "headers of "+object)
 			if c.random.IntN(2) == 0 {
 				c.must(on, step(c.path(name).Stat))
@@ -125,18 +130,18 @@ func TestNobodyCountsALinkAfterItsUnlinkHasReturned(t *testing.T) {
 			c.renewTrust(on)
 			open := c.Start(on, c.path(name).opening(abi.O_RDONLY))
 			for range c.random.IntN(30) {
-				stepSlowly()
+				c.stepSlowly()
 			}
 			unlink := c.Start(testGateway, c.path(name).removing(false))
-			await(unlink)
-			if await(open); unlink.Err != nil || open.Err != nil && open.Err != abi.ENOENT {
+			c.awaitSlowly(unlink)
+			if c.awaitSlowly(open); unlink.Err != nil || open.Err != nil && open.Err != abi.ENOENT {
 				t.Fatalf("the unlink gave %v, and the open %v", unlink.Err, open.Err)
 			} else if open.Err != nil {
 				continue
 			}
 			file := open.Answer.(caps.Ticket)
 			look := c.Start(on, using(file, new(caps.Stat)))
-			if await(look); look.Err != nil || look.Answer.(abi.Stat).Nlink != 0 {
+			if c.awaitSlowly(look); look.Err != nil || look.Answer.(abi.Stat).Nlink != 0 {
 				t.Fatalf("%s has %+v on kernel %d: %v", name, look.Answer, on, look.Err)
 			}
 			if text := c.must(on, using(file, &caps.Read{Size: 100})); text != "headers of "+object {

@@ -113,7 +113,7 @@ func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
 		} else if err != nil {
 			return p.takenOr(t, err)
 		}
-		if hold {
+		if s.takeMakersTurn(t, p.madeFile()); hold {
 			s.hold(n, p.madeFile())
 		}
 	}
