@@ -51,7 +51,9 @@ func TestAFileThatWaitsForItsNameHoldsUpNoExport(t *testing.T) {
 		c.Settle()
 		c.paused = true
 		made := fileOf(s.inbox[len(s.inbox)-1].(foldermsg.Change).File.Handle)
-		c.must(testGateway, func(t *node.Task, ask *node.Ask) (any, error) { return nil, ask.Do(t, makersKernel, &readPart{File: made}) })
+		c.must(testGateway, func(t *node.Task, ask *node.Ask) (any, error) {
+			return nil, ask.Do(t, makersKernel, &readPart{File: made})
+		})
 		if c.paused = false; !c.finishes(create) || create.Err != nil {
 			t.Errorf("the create gave %v", create.Err)
 		}

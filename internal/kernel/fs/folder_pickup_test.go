@@ -51,8 +51,8 @@ func TestADriverAtTheGatewayWaitsOnlyForTheHostsUnlink(t *testing.T) {
 			c.compile(node.ID(i%2*2), object)
 			c.renewTrust(testGateway)
 			stat, looking, _ := c.trips(testGateway, step(c.path(object).Stat))
-			text, reading, opening := c.trips(testGateway, c.path(object + ".d").reading())
-			_, removing, onHost := c.trips(testGateway, c.path(object + ".d").removing(false))
+			text, reading, opening := c.trips(testGateway, c.path(object+".d").reading())
+			_, removing, onHost := c.trips(testGateway, c.path(object+".d").removing(false))
 			if size := stat.(abi.Stat).Size; size != int64(len(object)) || text != "headers of "+object || c.host.find(object[3:]+".d") != nil {
 				t.Fatalf("%s has %d bytes and %q", object, size, text)
 			}
