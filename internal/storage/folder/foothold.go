@@ -35,7 +35,11 @@ func (s *server) openFromFoothold(path string) (file, error) {
 		if err != nil || !filepath.IsLocal(below) || !filepath.IsLocal(path) {
 			continue
 		}
-		dir, err := s.walk(fd, way, s.enterOrLeave)
+		st, err := s.systems.stat(fd, "")
+		if err != nil {
+			continue
+		}
+		dir, err := s.walk(file{fd: fd, status: st}, way, s.enterOrLeave)
 		if err == unix.ESTALE || err == nil && shownPath(dir) == wanted { // the host may have moved it meanwhile
 			return dir, err
 		}

@@ -125,12 +125,14 @@ type guard struct {
 	private       map[dirID]bool
 	// plain has the versions in which directories were found not to be Rookery's own. Every step of every path asks that.
 	plain map[foldermsg.FileID]foldermsg.Version
+	// ways are as in ways.go.
+	ways map[string][]waypoint
 	// farKeys has the paths that are yet to be looked at, by device.
 	farKeys map[uint64][]string
 }
 
 func newGuard(own OwnFolders) *guard {
-	return &guard{own, map[dirID][]string{}, map[dirID][]string{}, map[dirID]bool{}, map[foldermsg.FileID]foldermsg.Version{}, map[uint64][]string{}}
+	return &guard{own, map[dirID][]string{}, map[dirID][]string{}, map[dirID]bool{}, map[foldermsg.FileID]foldermsg.Version{}, map[string][]waypoint{}, map[uint64][]string{}}
 }
 
 func (g *guard) add(l Limits) {
@@ -141,6 +143,7 @@ func (g *guard) add(l Limits) {
 			}
 		}
 	}
+	clear(g.ways)
 	addNames(g.hidden, l.Hidden)
 	addNames(g.fixed, l.Fixed)
 	for _, dir := range l.Private {
@@ -168,13 +171,18 @@ func isAmong(names []string, d file, name string, st status) bool {
 func (g *guard) hides(d file, name string, st status) bool {
 	if g.meet(st); isAmong(g.hidden[d.dirID()], d, name, st) {
 		return true
-	} else if version, known := g.plain[st.id]; !st.isDir() || known && version == st.version {
+	} else if !st.isDir() || g.isPlain(st) {
 		return false
 	} else if g.own.IsOwn(hostfile.At(d.fd, name)) {
 		return true
 	}
 	g.plain[st.id] = st.version
 	return false
+}
+
+func (g *guard) isPlain(dir status) bool {
+	version, known := g.plain[dir.id]
+	return known && version == dir.version
 }
 
 // noteChange is for a directory that a job has changed, which cannot have made it one of Rookery's own.

@@ -177,6 +177,8 @@ type scope struct {
 	all bool
 	// rereadUpTo is the size up to which a file is read again if it could have changed and kept its times.
 	rereadUpTo int64
+	// ifChanged says that the Listing is not sent unless something differs, so it then needs no Stat.
+	ifChanged bool
 }
 
 const anySize = 1 << 62
@@ -184,11 +186,7 @@ const anySize = 1 << 62
 // compare returns how a directory differs from what the chip has been told. The caller must send that. If it fails, it has noted nothing.
 func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing, err error) {
 	l.Dir = d.id
-	l.Stat, err = s.describe(dir.fd, "", dir.status)
-	if err != nil {
-		return l, err
-	}
-	names, everyName := slices.Clone(sc.names), sc.names == nil
+	names, everyName, folded := slices.Clone(sc.names), sc.names == nil, d.casing == foldedCase
 	if everyName {
 		sc.all = sc.all || !d.whole // a whole listing has the names that were told singly too
 		l.Whole = sc.all
@@ -220,6 +218,11 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 		case changed:
 			l.Entries = append(l.Entries, entry)
 		}
+	}
+	if sc.ifChanged && !everyName && len(l.Entries)+len(l.Gone) == 0 && l.Folds == folded && d.own == s.summarize(dir.status) {
+		return l, nil
+	} else if l.Stat, err = s.describe(dir.fd, "", dir.status); err != nil {
+		return l, err
 	}
 	if l.Whole {
 		d.told, d.whole = make(map[string]summary, len(l.Entries)), true

@@ -222,6 +222,7 @@ func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error
 		l.names = nil
 	}
 	before, folded := l.dir.own, l.dir.casing == foldedCase
+	l.ifChanged = true
 	listing, err := s.compare(l.dir, dir, l.scope)
 	return listing, listing.Whole || len(listing.Entries)+len(listing.Gone) > 0 || l.dir.own != before || listing.Folds != folded, err
 }

@@ -12,22 +12,27 @@ func isName(name string) bool { return name != "" && name != "." && name != ".."
 
 // openDir opens the directory at a path. It fails with ESTALE if the path leads to none.
 func (s *server) openDir(path string) (file, error) {
-	dir, err := s.walk(s.top.fd, path, s.enter)
+	if dir := s.retrace(path); dir.exists() {
+		return dir, nil
+	}
+	dir, err := s.walkFromTop(path)
 	if err == unix.EACCES {
 		return s.openFromFoothold(path)
 	}
 	return dir, err
 }
 
-// walk opens what some steps lead to from a directory.
-func (s *server) walk(from int, path string, step func(dir file, name string) (file, error)) (file, error) {
-	dir, err := s.systems.duplicate(from)
-	if err != nil || path == "." {
-		return dir, err
+// walk opens what some steps lead to from a directory, which stays open. Of its status they use only what never changes.
+func (s *server) walk(from file, path string, step func(dir file, name string) (file, error)) (file, error) {
+	if path == "." {
+		return s.systems.duplicate(from.fd)
 	}
+	dir := from
 	for name := range strings.SplitSeq(path, "/") {
 		next, err := step(dir, name)
-		dir.close()
+		if dir.fd != from.fd {
+			dir.close()
+		}
 		if err != nil {
 			return file{}, err
 		}

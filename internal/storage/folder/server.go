@@ -16,6 +16,8 @@ import (
 	"time"
 	"unicode"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/image"
 	"rookery/internal/wait"
@@ -419,7 +421,8 @@ func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan ar
 	if err := s.sendKept(ctx); err != nil {
 		return err
 	}
-	if c, is := next.message.(foldermsg.Change); is && c.Awaited { // its own events, which the next would have to look at first
+	// The next change would have to look at this one's events first. Those of a new file are looked at with those of its writes.
+	if c, is := next.message.(foldermsg.Change); is && c.Awaited && (c.Op != foldermsg.Create || c.Mode&unix.S_IFMT != unix.S_IFREG) {
 		return s.reportEvents(ctx)
 	}
 	return nil

@@ -223,7 +223,9 @@ type rivalry struct {
 // isShared is hasOtherWriter, also for such a file.
 func (a *attempt) isShared(f file) bool {
 	r := a.rivalryOf(a.File.Handle, f)
-	if r == nil {
+	if open := a.dirty.files[f.inode()]; r == nil && open != nil && accessOf(open) == unix.O_RDONLY { // another open would be an event to look at
+		return hostfile.AskWriters(int(open.Fd())) == hostfile.SomeWriter
+	} else if r == nil {
 		return hasOtherWriter(f)
 	}
 	if left, written := a.ledger.left[a.File.Handle]; r.written {

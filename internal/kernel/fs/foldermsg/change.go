@@ -186,40 +186,40 @@ type Generation uint64
 type Result struct {
 	Number uint64
 	// Term is that of the first server to have seen the change through.
-	Term uint64
+	Term uint64 `json:",omitzero"`
 	// Errno is only for a change that is Awaited.
-	Errno abi.Errno
+	Errno abi.Errno `json:",omitzero"`
 	// File and To are the files that those Targets stood for, as the change has left them. The Version is zero if the
 	// file has anything in it that the chip has not seen, as after an append that followed one of the host's. A Listing then tells of it.
-	File, To State
+	File, To State `json:",omitzero"`
 	// Generation is that of the file which a Create has made.
-	Generation Generation
+	Generation Generation `json:",omitzero"`
 	// Device is that of the file which a Create has made, as in a Stat.
-	Device uint64
+	Device uint64 `json:",omitzero"`
 	// Mode is that of the file which a Create has made under a default ACL, or 0.
-	Mode uint32
+	Mode uint32 `json:",omitzero"`
 	// Dirs are the versions in which a change of names has left the directories of File and To.
-	Dirs [2]Version
+	Dirs [2]Version `json:",omitzero"`
 	// DirMtimes are their times, by the chip's clock, or 0.
-	DirMtimes [2]int64
+	DirMtimes [2]int64 `json:",omitzero"`
 	// Problem names the file and where each version is, for the user. The job's status is then 125. A Note is only shown.
-	Problem, Note string
+	Problem, Note string `json:",omitzero"`
 	// Refusal is why the host has not taken a change of File's bytes. An fsync of that file then fails with it.
-	Refusal abi.Errno
+	Refusal abi.Errno `json:",omitzero"`
 	// Cut goes with it, and is the version that the host has of File. It is zero if there is none.
-	Cut Version
+	Cut Version `json:",omitzero"`
 	// NoRoom is why the host has not reserved what SetsRoom asked for.
-	NoRoom abi.Errno
+	NoRoom abi.Errno `json:",omitzero"`
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
-	Resend bool
+	Resend bool `json:",omitzero"`
 	// TookLast says that the file which the change has removed or replaced had no other link.
-	TookLast bool
+	TookLast bool `json:",omitzero"`
 	// Rivalled says that a program on the host had File open for writing.
-	Rivalled bool
+	Rivalled bool `json:",omitzero"`
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
-	Mirrored bool
+	Mirrored bool `json:",omitzero"`
 	// Users are those of the file whose last name a Remove or a Rename has taken.
-	Users Users
+	Users Users `json:",omitzero"`
 }
 
 // Sync asks for Synced as soon as can be. Unasked, a server syncs within a few seconds.
