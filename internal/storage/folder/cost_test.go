@@ -116,3 +116,29 @@ func TestAPathThatWasWalkedFollowsTheHost(t *testing.T) {
 		})
 	}
 }
+
+func TestWithoutFanotifyACheckLeavesFilesWithNoWriterAlone(t *testing.T) {
+	if !isTraced() {
+		least := leastCalls(t, "-e", "trace=%file,fanotify_init", "-e", "inject=fanotify_init:error=EPERM")
+		wantCalls(t, least, "a check", recentFiles*3/2) // those are looked at once in any case
+		return
+	}
+	g := serving(t, fmt.Sprintf("for n in a $(seq %d); do printf ... >$n; done", recentFiles))
+	g.list(".")
+	g.fetched("a")
+	for n := range recentFiles {
+		g.fetched(fmt.Sprint(1 + n))
+	}
+	rest := func(checks int) {
+		for range checks {
+			markTrace("rest")
+			g.news()
+			markTrace("a check")
+		}
+	}
+	rest(2 * looksPerLease)
+	mapped := g.mapUncounted("a")
+	rest(4 * looksPerLease)
+	mapped[0] = 'h'
+	expect(t, "the news", g.news(), "a")
+}

@@ -30,10 +30,12 @@ type directory struct {
 	unwatched map[string]bool
 	// putOff has those of its files that are yet to be read again after an event: see putOffIfLarge.
 	putOff map[string]bool
+	// leaseTurns are as in writers.go.
+	leaseTurns map[string]leaseTurn
 	// subdirs has the names of its directories. Their times change with no event here.
 	subdirs map[string]bool
-	// covered says that inotify reports its changes.
-	covered bool
+	// covered says that inotify reports its changes, and layered is as in a system.
+	covered, layered bool
 	casing  casing
 	// lost says that it could not be read after an event, so that any of its names may have changed.
 	lost bool
@@ -68,6 +70,7 @@ func (s *server) track(dir file, path string) *directory {
 	}
 	// inotify has one watch for both paths of a directory.
 	d.covered = !s.isAlias(dir.status) && s.watcher.add(dir.fd, id) && s.systems.of(dir.status).local
+	d.layered = s.systems.of(dir.status).layered
 	s.relocate(d, path)
 	return d
 }
@@ -121,6 +124,7 @@ func (d *directory) forget(name string) {
 	delete(d.subdirs, name)
 	delete(d.linked, name)
 	delete(d.unwatched, name)
+	delete(d.leaseTurns, name)
 }
 
 // list answers a List.

@@ -329,6 +329,7 @@ func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
 // But a store through it moves the file's times (see judge).
 func (s *server) mappable() (looks []look) {
 	s.sweptAt = time.Now()
+	leases := sweepFiles
 	for d, names := range s.layered {
 		if s.dirs[d.id] != d {
 			delete(s.layered, d)
@@ -341,6 +342,7 @@ func (s *server) mappable() (looks []look) {
 		if len(names) > 0 {
 			looks = append(looks, look{d, scope{names: slices.Collect(maps.Keys(names))}})
 		}
+		leases -= s.dropUnmapped(d, names, leases)
 	}
 	return looks
 }

@@ -12,7 +12,18 @@ import (
 	"rookery/internal/storage/hostfile/disktest"
 )
 
-// Linux merges the two opens into one event, and the file is not among those that were last used.
+// mapUncounted has Linux merge a writer's open with a reader's, whose close then makes the count zero.
+func (g *gateway) mapUncounted(name string) []byte {
+	w := g.share.server.watcher
+	w.mu.Lock() // so that nothing is taken from the queue in between
+	defer w.mu.Unlock()
+	reader, err := os.Open(g.dir + "/" + name)
+	g.check(err)
+	defer reader.Close()
+	return g.mapFile(name)
+}
+
+// The file is not among those that were last used.
 func TestAStoreIsSeenHoweverTheOpensWereCounted(t *testing.T) {
 	for _, how := range []string{"fetched", "written"} {
 		t.Run(how, func(t *testing.T) {
@@ -26,13 +37,7 @@ func TestAStoreIsSeenHoweverTheOpensWereCounted(t *testing.T) {
 				create := g.creating("new"+strconv.Itoa(n), unix.S_IFREG|0o644)
 				g.succeed(create, writing(foldermsg.Write, following(create), 0, "x"))
 			}
-			w := g.share.server.watcher
-			w.mu.Lock() // so that nothing is taken from the queue in between
-			reader, err := os.Open(g.dir + "/a")
-			mapped := g.mapFile("a")
-			reader.Close()
-			w.mu.Unlock()
-			g.check(err)
+			mapped := g.mapUncounted("a")
 			g.news()
 			mapped[0] = 'h'
 			expect(t, "the news", g.news(), "a")
