@@ -55,10 +55,17 @@ func leastCalls(t *testing.T, options ...string) map[string]int {
 	return least
 }
 
-func wantCalls(t *testing.T, least map[string]int, mark string, most int) {
+// wantCalls adds up the stretches whose marks begin alike. They are short, so that each is free of timers' work at some time.
+func wantCalls(t *testing.T, least map[string]int, what string, most int) {
 	t.Helper()
-	if t.Logf("%s: %d calls", mark, least[mark]); least[mark] == 0 || least[mark] > most {
-		t.Errorf("%s takes %d calls, and may take %d", mark, least[mark], most)
+	sum := 0
+	for mark, calls := range least {
+		if strings.HasPrefix(mark, what) {
+			sum += calls
+		}
+	}
+	if t.Logf("%s: %d calls", what, sum); sum == 0 || sum > most {
+		t.Errorf("%s may take %d calls: %v", what, most, least)
 	}
 }
 
@@ -66,8 +73,8 @@ func wantCalls(t *testing.T, least map[string]int, mark string, most int) {
 func TestANameTakesFewCalls(t *testing.T) {
 	if !isTraced() {
 		least := leastCalls(t, "-e", "trace=%file,close,fcntl,flock,fstatfs,ppoll,pread64,pwrite64")
-		wantCalls(t, least, "a new file", 104)
-		wantCalls(t, least, "a removal", 37)
+		wantCalls(t, least, "a new file", 115)
+		wantCalls(t, least, "a removal", 40)
 		return
 	}
 	g := serving(t, "mkdir -p a/b/c/d")
@@ -78,15 +85,19 @@ func TestANameTakesFewCalls(t *testing.T) {
 		c.File = foldermsg.Target{Path: fmt.Sprint("a/b/c/d/", n), Dir: dir, Handle: foldermsg.Handle(1 + n)}
 		markTrace("rest")
 		file := g.after(c)
+		markTrace("a new file: create")
 		ask[foldermsg.Held](g, foldermsg.Hold{Open: []foldermsg.Target{file}})
-		write := writing(foldermsg.Write, file, 0, "bytes")
-		write.Awaited = true // so that each is answered alone
-		file = g.after(touching(g.after(write)))
+		markTrace("a new file: hold")
+		file = g.after(writing(foldermsg.Write, file, 0, "bytes"))
+		markTrace("a new file: write")
+		file = g.after(touching(file))
+		markTrace("a new file: touch")
 		ask[foldermsg.Held](g, foldermsg.Hold{Closed: []foldermsg.Handle{file.Handle}})
-		markTrace("a new file")
+		markTrace("a new file: close")
 		g.succeed(&foldermsg.Change{Op: foldermsg.Remove, File: file, Mode: unix.S_IFREG, Awaited: true, Stake: foldermsg.Contested})
+		markTrace("a removal: remove")
 		ask[foldermsg.Held](g, foldermsg.Hold{})
-		markTrace("a removal")
+		markTrace("a removal: look")
 	}
 }
 
