@@ -165,6 +165,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [a-drivers-trips.md](a-drivers-trips.md): what ninja waits for with each object in a folder; pickups, and an unlink that waits only for the host.
 - [reopening-a-log.md](reopening-a-log.md): what a script paid for each `>>log` in a folder.
 - [the-trip-of-a-name.md](the-trip-of-a-name.md): who wakes for a change of a name in a folder, and what is left.
+- [the-servers-work-for-a-name.md](the-servers-work-for-a-name.md): the calls and the CPU of a folder's server for a new file, and its looks without fanotify.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
 - [live-folders.md](live-folders.md): what replaced that: a folder is cached at one gateway kernel, with names written through and bytes behind.
 - [host-races.md](host-races.md): what a job sees while the host changes its folder, and locks through a server's death.

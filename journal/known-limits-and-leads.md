@@ -241,7 +241,7 @@ Those that have a script are in [test/open](../test/open/README.md). These have 
 | sa9 | An append of over 256 KiB can be split if the file is mapped or written in place meanwhile |
 | sa6 | Loads through a mapping can lag while a job writes that file without rest |
 | sa12 | In an append-only directory the host sees the name of an `O_TMPFILE` before its bytes |
-| za5 | Without fanotify, as in most containers, each input and lock takes a `stat` of every cached file. With 20,000, one script that had taken 160 s had not ended after 700 s, on a crowded host |
+| za5 | On overlayfs, each input and lock takes a `stat` of every cached file. Without fanotify it does so of [another user's](the-servers-work-for-a-name.md#without-fanotify) |
 | ya11 | A replay that seeks a second link waits for as long as the host keeps changing names. A link outside the folder is not sought |
 | ra1 | Other jobs wait for a folder that a job with a lock in doubt can write, and are not told for whom. `kill` right after `up` can then take 15 s. A renamed state folder kills the holders of locks |
 | ya14 | A deadlock with two stretches on the host, or through a standard stream's lock, is not found |
