@@ -36,7 +36,7 @@ type directory struct {
 	subdirs map[string]bool
 	// covered says that inotify reports its changes, and layered is as in a system.
 	covered, layered bool
-	casing  casing
+	casing           casing
 	// lost says that it could not be read after an event, so that any of its names may have changed.
 	lost bool
 	// disowned says that the chip has been told so since its last List.
