@@ -106,3 +106,6 @@ Milliseconds for the whole `exec` from a pipe, in three runs in turn, on three k
 
 That is about a millisecond a read, so ten minutes for 100,000 lines. With reads that all wait, `TestWhatADeviceDidNotTakeIsNeitherConfirmedNorLost` took 262 s, where a test may take five minutes, and [bh3](bugs/bh3-a-holder-of-stdin-makes-reads-crawl.md) would be back.
 Every shell loop would pay that, to end a failure that needs a hidden reader at the same moment, and that gives 125. So it stays.
+
+It was tried again after 09feb632, with `pace.hurries` always false, on two cores of a host with a load of 130. The reproducer then showed nothing. That fault test had not ended after its five minutes, and a fault test's workload may not be changed.
+Claiming a block of a file ahead does not help either: the rest goes back before each output, and cannot once a hidden reader has read on.
