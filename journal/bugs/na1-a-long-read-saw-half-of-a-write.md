@@ -17,6 +17,6 @@
 
 **Test** `TestALongReadIsOfOneMoment`.
 
-**Cost** No trip for a file that nobody overwrites. A read that meets a write is made twice at most, and writers wait for the second time. A long read of a file that the host keeps writing always begins again, after its second chunk.
+**Cost** No trip for a file that nobody overwrites. 300 reads of 4 MiB from another kernel took 0.16, 0.17 and 0.16 s before, and 0.18, 0.15 and 0.16 s after, in turn on two cores of a crowded host. A read that meets a write is made twice at most, and writers wait for the second time. A long read of a file that the host keeps writing always begins again, after its second chunk.
 
 **Left** If the file has shrunk meanwhile, the buffer has its earlier bytes beyond the count that is returned. As on Linux, stores through a mapping and the host's own writes can come between two chunks.
