@@ -222,6 +222,7 @@ func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error
 		l.names = nil
 	}
 	before, folded := l.dir.own, l.dir.casing == foldedCase
+	l.ifChanged = true
 	listing, err := s.compare(l.dir, dir, l.scope)
 	return listing, listing.Whole || len(listing.Entries)+len(listing.Gone) > 0 || l.dir.own != before || listing.Folds != folded, err
 }
@@ -328,6 +329,7 @@ func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
 // But a store through it moves the file's times (see judge).
 func (s *server) mappable() (looks []look) {
 	s.sweptAt = time.Now()
+	leases := sweepFiles
 	for d, names := range s.layered {
 		if s.dirs[d.id] != d {
 			delete(s.layered, d)
@@ -340,6 +342,7 @@ func (s *server) mappable() (looks []look) {
 		if len(names) > 0 {
 			looks = append(looks, look{d, scope{names: slices.Collect(maps.Keys(names))}})
 		}
+		leases -= s.dropUnmapped(d, names, leases)
 	}
 	return looks
 }
