@@ -6,14 +6,14 @@
 
 **Cause.** A Raft id has its seat in its low bits, and some thirty places index a table by that. Three handlers checked it, each in its own way, and those of offers, welcomes and orders did not.
 
-**The kind.** The same lies in the simulator, under faults, with rare kinds of frame as often as common ones, crashed an instance in 57 of 600 seeds, at 11 places. Once those were mended, 8,000 seeds found three more.
+**The kind.** The same lies in the simulator, under faults, with rare kinds of frame as often as common ones, crashed an instance in 57 of 600 seeds, at 11 places. Once those were mended, some 15,000 seeds found five more.
 
 | what was false | what it crashed |
 |---|---|
 | the sender of an offer or a welcome | any frame to the leader |
 | an id among the members of an offer, a welcome or a report, in an order, or in an entry that changes the members | a survey, the memo, the leader's table of backups |
 | an offer's size or index | the next start; Raft |
-| an entry's index | Raft |
+| an entry's index or term | Raft; a standby, which took the entry for its own |
 | the index that an answer acknowledges | the leader, which fed its kernel entries that it did not have |
 | the sender of an input in a window | the table of links |
 | an offer that replaced the log | the forwarding of what had been relayed |

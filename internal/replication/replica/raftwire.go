@@ -52,10 +52,10 @@ func (g *group) couldTell(seat int, id uint64, m *members) bool {
 	return seatOf(id) == seat && g.hasSeats(m.voters...) && g.hasSeats(m.outgoing...) && g.hasSeats(m.learners...)
 }
 
-// couldAppend reports whether a message's entries follow its index, and name only seats that the group has.
+// couldAppend reports whether a message's entries follow its index, are of terms that there have been, and name only seats that the group has.
 func (g *group) couldAppend(m *raftMessage) bool {
 	for i, e := range m.entries {
-		if e.GetIndex() != m.index+1+uint64(i) {
+		if e.GetIndex() != m.index+1+uint64(i) || e.GetTerm() == 0 || e.GetTerm() > m.term {
 			return false
 		}
 		if e.GetType() != pb.EntryConfChangeV2 {
