@@ -65,6 +65,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [broken-links.md](broken-links.md): going round a link between two hosts or two instances, with no heartbeats.
 - [carrying-on.md](carrying-on.md): links, lost and slow hosts, minorities and loss of power, under load and on real machines.
 - [overload.md](overload.md): more than the chip can carry, and two ways to slow all processes alike, which both lost.
+- [an-overloaded-chip-is-only-slow.md](an-overloaded-chip-is-only-slow.md): bounds on flushes, rescuers, standbys and the looks of waiting clients.
 - [false-take-overs.md](false-take-overs.md): take-overs say why they began, which showed that trunks broke under load.
 - [full-hosts.md](full-hosts.md): what builds and the day wait for on 16 hosts, and the designs that missed its p99.
 - [slow-hosts.md](slow-hosts.md): the other hosts judge a slow network, and a keeper replays before it ousts.
@@ -102,6 +103,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [encoders.md](encoders.md): the encoders of messages and checkpoints are generated at first use.
 - [homes-that-move.md](homes-that-move.md): a home moves only when nobody else holds anything of it.
 - [placement.md](placement.md): where a new process goes.
+- [a-builds-driver.md](a-builds-driver.md): keeping ninja at its folder's gateway, why a tree's first object came so late, and one tree on 16 real hosts.
 - [spinning.md](spinning.md): a thread that waits in a loop gives way.
 - [objects-that-follow.md](objects-that-follow.md): pipes, socket pairs and counters go where they are used, and streams are sent ahead.
 - [bulk-reads.md](bulk-reads.md): reading a large file from another kernel, which asking ahead did not help.
@@ -161,8 +163,10 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
 - [where-folders-stand.md](where-folders-stand.md): each aim for folders, with its figure, the designs tried, the floor and the miss.
 - [packs.md](packs.md): small files of a folder are stored together, and fetched in the order of a walk.
+- [a-drivers-trips.md](a-drivers-trips.md): what ninja waits for with each object in a folder; pickups, and an unlink that waits only for the host.
 - [reopening-a-log.md](reopening-a-log.md): what a script paid for each `>>log` in a folder.
 - [the-trip-of-a-name.md](the-trip-of-a-name.md): who wakes for a change of a name in a folder, and what is left.
+- [the-servers-work-for-a-name.md](the-servers-work-for-a-name.md): the calls and the CPU of a folder's server for a new file, and its looks without fanotify.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
 - [live-folders.md](live-folders.md): what replaced that: a folder is cached at one gateway kernel, with names written through and bytes behind.
 - [host-races.md](host-races.md): what a job sees while the host changes its folder, and locks through a server's death.

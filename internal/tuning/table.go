@@ -39,7 +39,9 @@ const (
 	LateCloses                   // fs/folder_linger.go: a folder's server goes on holding a file that has been closed
 	KeptOpens                    // fs/folder_kept.go: a file that is opened for writing again and again counts as open in between
 	Companions                   // fs/folder_companions.go: the fetched files beside one that is read are granted with it
-	SparedGateway                // fs/folder_crowd.go: a gateway for which many write keeps programs away
+	Pickups                      // fs/folder_pickup.go: a gateway asks for a new file at its close, if its own processes have used the like
+	PostedUnlinks                // fs/folder_unlink.go: the removal of a file that nobody holds does not wait for its home
+	SparedGateway                // fs/folder_crowd.go, sched/driver.go: a gateway for which many write keeps programs away, and has their driver
 	Announcements                // fs/announce.go: a rare change of /tmp is told to its home at once
 	NameLoans                    // fs/loan.go: a short-lived name is lent to its maker
 	PrefixLoans                  // fs/prefix.go: all names with one prefix are lent
@@ -115,6 +117,8 @@ var names = [count]string{
 	LateCloses:       "late-closes",
 	KeptOpens:        "kept-opens",
 	Companions:       "companions",
+	Pickups:          "pickups",
+	PostedUnlinks:    "posted-unlinks",
 	SparedGateway:    "spared-gateway",
 	Announcements:    "announcements",
 	NameLoans:        "name-loans",

@@ -69,6 +69,12 @@ func countOpen(n *node.Node, r *Ref, more int32) {
 	}
 }
 
+// UsesOwnFiles reports whether a file of a live folder is open on a kernel that has made it, and is its home.
+func UsesOwnFiles(n *node.Node) bool {
+	files := slices.SortedFunc(maps.Keys(openFilesPart.Of(n).counts), openFile.compare)
+	return slices.ContainsFunc(files, func(f openFile) bool { return f.inode.Home == n.ID && f.folder.Gateway != n.ID })
+}
+
 type heldTimer struct{ at int64 }
 
 func (r *heldTimer) Serve(t *node.Task) (any, error) {
@@ -135,6 +141,7 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 		if f.held[file]--; f.held[file] == 0 {
 			delete(f.held, file)
 			delete(f.keepers, file)
+			g.pickUp(n, f, file)
 			if changed = append(changed, file); !g.linger(n, f, file) {
 				told = append(told, file)
 			}

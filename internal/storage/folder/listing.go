@@ -30,11 +30,13 @@ type directory struct {
 	unwatched map[string]bool
 	// putOff has those of its files that are yet to be read again after an event: see putOffIfLarge.
 	putOff map[string]bool
+	// leaseTurns are as in writers.go.
+	leaseTurns map[string]leaseTurn
 	// subdirs has the names of its directories. Their times change with no event here.
 	subdirs map[string]bool
-	// covered says that inotify reports its changes.
-	covered bool
-	casing  casing
+	// covered says that inotify reports its changes, and layered is as in a system.
+	covered, layered bool
+	casing           casing
 	// lost says that it could not be read after an event, so that any of its names may have changed.
 	lost bool
 	// disowned says that the chip has been told so since its last List.
@@ -68,6 +70,7 @@ func (s *server) track(dir file, path string) *directory {
 	}
 	// inotify has one watch for both paths of a directory.
 	d.covered = !s.isAlias(dir.status) && s.watcher.add(dir.fd, id) && s.systems.of(dir.status).local
+	d.layered = s.systems.of(dir.status).layered
 	s.relocate(d, path)
 	return d
 }
@@ -121,6 +124,7 @@ func (d *directory) forget(name string) {
 	delete(d.subdirs, name)
 	delete(d.linked, name)
 	delete(d.unwatched, name)
+	delete(d.leaseTurns, name)
 }
 
 // list answers a List.
@@ -177,6 +181,8 @@ type scope struct {
 	all bool
 	// rereadUpTo is the size up to which a file is read again if it could have changed and kept its times.
 	rereadUpTo int64
+	// ifChanged says that the Listing is not sent unless something differs, so it then needs no Stat.
+	ifChanged bool
 }
 
 const anySize = 1 << 62
@@ -184,11 +190,7 @@ const anySize = 1 << 62
 // compare returns how a directory differs from what the chip has been told. The caller must send that. If it fails, it has noted nothing.
 func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing, err error) {
 	l.Dir = d.id
-	l.Stat, err = s.describe(dir.fd, "", dir.status)
-	if err != nil {
-		return l, err
-	}
-	names, everyName := slices.Clone(sc.names), sc.names == nil
+	names, everyName, folded := slices.Clone(sc.names), sc.names == nil, d.casing == foldedCase
 	if everyName {
 		sc.all = sc.all || !d.whole // a whole listing has the names that were told singly too
 		l.Whole = sc.all
@@ -220,6 +222,11 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 		case changed:
 			l.Entries = append(l.Entries, entry)
 		}
+	}
+	if sc.ifChanged && !everyName && len(l.Entries)+len(l.Gone) == 0 && l.Folds == folded && d.own == s.summarize(dir.status) {
+		return l, nil
+	} else if l.Stat, err = s.describe(dir.fd, "", dir.status); err != nil {
+		return l, err
 	}
 	if l.Whole {
 		d.told, d.whole = make(map[string]summary, len(l.Entries)), true
