@@ -95,6 +95,30 @@ func TestNothingShowsBeforeTheMachineHasVouchedForIt(t *testing.T) {
 	}
 }
 
+func TestAReplayVouchesOnlyNowAndThen(t *testing.T) {
+	const windows, each = 1000, 100 * microsecond
+	m := &pacedMachine{}
+	e := m.start()
+	for i := range uint64(windows) {
+		e.feed(job{window: &Window{Term: 1, Index: i + 1, previous: wire.Position{Term: min(i, 1), Index: i}, successor: true}}, false)
+	}
+	shown, reports := 0, 0
+	for e.Replaying() {
+		m.now += each
+		m.send(1, []byte{0})
+		if e.Work(Brief) == Reported {
+			reports++
+		}
+		mail, _ := e.collect(nil)
+		if shown += len(mail); len(mail) > 0 && m.unvouched {
+			t.Fatal("a message is published too soon")
+		}
+	}
+	if most := int(windows*each/replayNews) + 2; shown != windows || m.vouches > most || reports > most {
+		t.Errorf("%d windows have shown %d messages, with %d looks for rot and %d reports", windows, shown, m.vouches, reports)
+	}
+}
+
 func TestAComputationHasItsRationAndNoMore(t *testing.T) {
 	const period, windows = 10 * millisecond, 1000
 	// In each period, the host leaves a humble computation so many slices.
