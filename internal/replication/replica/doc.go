@@ -8,7 +8,7 @@
 // The log (package wal) is cut short behind checkpoints
 // (package snapshot, ship.go), for which room is claimed first (room.go).
 //
-// When things fail: a backup notices (watch.go) and takes the kernel over if it has room (memory.go), a restarted seat rejoins
+// When things fail: a backup notices (watch.go) and takes the kernel over if it has room (memory.go) and has not too many (dealing.go), a restarted seat rejoins
 // (join.go) and gets its kernel back (handback.go), a group without a quorum starts a new epoch
 // (recovery.go), the minority side of a cut stops (majority.go, inbox.go), and a kernel that
 // diverges (channel/digest.go) or panics halts (halt.go).

@@ -436,6 +436,9 @@ func (g *group) drain() {
 
 func (g *group) handleReady(rd *raft.Ready) {
 	if rd.HardState != nil {
+		if rd.GetVote() != 0 && (rd.GetVote() != g.vote || rd.GetTerm() != g.term) {
+			g.awaitBallot()
+		}
 		g.term, g.vote, g.commit = rd.GetTerm(), rd.GetVote(), rd.GetCommit()
 	}
 	if rd.SoftState != nil {

@@ -12,6 +12,8 @@ const (
 	probeLimit = 10
 	// probeDoubt is how many must be unanswered before a seat helps another to be elected.
 	probeDoubt = 6
+	// longestBallot bounds the time that an election is given where there is lag.
+	longestBallot = 400 * millisecond
 	// suspectAllGap is the least time from one probing of all a keeper's leaders to the next.
 	suspectAllGap = 3 * second
 )
@@ -31,6 +33,8 @@ type watch struct {
 	// electedAt. Each makes it more patient.
 	elections int
 	electedAt int64
+	// ballotEnds is when the last election in which it has voted should have had its outcome.
+	ballotEnds int64
 }
 
 // probe asks the leader for a note. Sent to another backup, it asks that one to probe too.
@@ -113,9 +117,20 @@ func (g *group) standInstead() {
 	}
 }
 
-// turn staggers the seats' elections.
+// turn staggers the seats' elections, by enough that each hears of the one before it. Seats that stand at once split the vote.
 func (g *group) turn() int64 {
-	return int64(g.seat)*3*millisecond + g.n.cfg.Rand.Int64N(2*millisecond)
+	n := g.n
+	trip := min(n.lag.value(n.now), longestBallot/2)
+	return int64(g.seat)*3*millisecond + int64(max(0, g.rankOf(g.seat)-1))*trip + n.cfg.Rand.Int64N(2*millisecond)
+}
+
+// awaitBallot follows a vote, for this seat or another. Until the winner can be heard, a further election would only depose it.
+func (g *group) awaitBallot() {
+	w, n := &g.watch, g.n
+	ballot := min(n.stretch(0), longestBallot)
+	if w.ballotEnds = n.now + ballot; w.misses >= probeLimit {
+		w.due = max(w.due, w.ballotEnds+n.cfg.Rand.Int64N(ballot/2+1))
+	}
 }
 
 // defendsLeader reports whether this seat refuses to help in an election. So one seat that is cut
@@ -126,7 +141,10 @@ func (g *group) defendsLeader() bool {
 		return true
 	}
 	g.suspect()
-	return g.leaderID != 0 && g.watch.misses < probeDoubt && !g.leaderAils()
+	if g.leaderID == 0 {
+		return g.n.now < g.watch.ballotEnds
+	}
+	return g.watch.misses < probeDoubt && !g.leaderAils()
 }
 
 func (g *group) stepWatch() {
