@@ -17,6 +17,7 @@ One LLVM tree under ninja gained nothing from 4 hosts to 16, and its first objec
 
 - **The third row was a fault.** A `stat` from afar is granted its file's 128 neighbours. But if a job's stdout or stderr is a file of the host's, each use of a name first asks for the file's number, to see whether it is that file. That request brought no neighbours, and the `stat` then needed none of its own. It showed only once a kernel had dropped its grants, of which it keeps 4,096.
 - **The rule for streaks could not draw it back.** That wants 256 calls and one more for each page, which for ninja's 13 MB is 3,700. And it wants an idle kernel.
+- **Forced moves take it away.** With `--least-moves`, ninja and make left the gateway in 5 runs of 5, while they were still small. That may be why it was elsewhere on the real hosts, whose flags were not kept. A job that is detached, or is the third with a folder, starts elsewhere too.
 - Then ninja starts all of its `-j` before it looks at one that has ended. From afar each start waits for a `stat` of a directory, and for the `close` and the `stat` of its lock.
 
 **For each object,** of 102 small ones at `-j32`, with ninja at the gateway:
@@ -30,6 +31,7 @@ One LLVM tree under ninja gained nothing from 4 hosts to 16, and its first objec
 | the object and its depfile | 4 |
 
 So **spawning, pipes and waiting cost no trip,** which was a wrong guess. The pipe stays with ninja, the child is placed after `vfork` has returned, and a child's end is reported before ninja asks.
+Only a ninja that has no backlog waits in `wait4`, for one trip, since the pipe closes before the child's end is reported. It then also asks the host to hold its lock again. Neither bounds a build, since both go away once ninja falls behind. They were left.
 But **31 of the 102 compilers ran on the gateway.** While ninja waited for the host, or in `ppoll`, its kernel seemed idle. A gateway kept programs away only if 24 kernels had flushed within a second, which compilers of LLVM never do.
 
 ## The rules (`sched/driver.go`)
@@ -43,9 +45,11 @@ But **31 of the 102 compilers ran on the gateway.** While ninja waited for the h
 
 **What went wrong on the way.**
 - A driver that was drawn after it had begun its logs was slower than before: those stay on the kernel that made them, and it then made 5 trips more for each object. So no process is drawn from a kernel on which a file that was made there is open.
+  That first counted ninja's lock, which is only kept between its opens. Without it, 102 objects from another anchor took 22 s for 40.
 - A process that leaves its job's anchor pays a trip for each print. `find` on a terminal would lose by that, so reads and writes count against the calls on names, except for a driver.
 - Counting a driver's kernel as busy wherever it is was not built: 120 makes of `build --at-once 12` would take half of the chip. Only a gateway is kept, and for one driver.
 
+With forced moves, `cmake --build`, alone and under a shell, and `make` came back to the gateway in each of five runs, one of them through restarts of both kernels. 0 to 2 of their 68 compilers ran there.
 `bench build --quick --scale 0.2` on 32 kernels made 13,598 and 12,432 messages, for 13,123 and 12,319, and 160 moves for 125 to 140. Its times followed the machine's load.
 
 ## The question for real machines
