@@ -24,31 +24,33 @@ type project struct {
 	edits      int
 	// furthestAhead is the most that the host's clock has been set forward.
 	furthestAhead time.Duration
+	// builtAhead is how far it was set at the last build.
+	builtAhead time.Duration
 }
 
 // skew sets the host's clock forward and back, in either order, and builds before and after each take-over.
 func (b *breaker) skew() {
 	f := Fault{Kind: "skew", What: "skew the clock by", Start: b.now()}
-	b.rebuild()
+	b.rebuild(0)
 	for _, i := range b.random.Perm(2) {
 		ahead := time.Duration(2*i-1) * pick(b.random, 5*time.Second, time.Minute, 10*time.Minute)
 		f.What += fmt.Sprint(" ", ahead)
 		b.say("skew the clock by %v", ahead)
 		b.project.furthestAhead = max(b.project.furthestAhead, ahead)
 		b.try(b.chip.Skew(0, ahead))
-		b.rebuild()
+		b.rebuild(ahead)
 		b.try(b.chip.Restart(b.victim()))
-		b.rebuild()
+		b.rebuild(ahead)
 		b.try(b.chip.Skew(0, 0))
 		b.recover()
-		b.rebuild()
+		b.rebuild(0)
 	}
 	f.End = b.now()
 	b.record(func(h *History) { h.Faults = append(h.Faults, f) })
 }
 
-// rebuild edits the source. The next job must make all from it, and the one after that nothing.
-func (b *breaker) rebuild() {
+// rebuild edits the source, with the host's clock so far ahead. The next job must make all from it, and the one after that nothing.
+func (b *breaker) rebuild(ahead time.Duration) {
 	p := &b.project
 	if p.maker == "" {
 		maker, err := buildGuest(b.ctx, filepath.Join(b.scratch, "maker"), "maker", "")
@@ -57,9 +59,14 @@ func (b *breaker) rebuild() {
 		b.try(os.Mkdir(p.dir, 0o700))
 	}
 	// After the clock has been set back, an edit is older than what was built before. Then the user has to clean, as on Linux.
+	now, slack := b.chip.Instances().Clock(), time.Second
+	if ahead < p.builtAhead {
+		slack = 0
+	}
+	p.builtAhead = ahead
 	for _, name := range chain[1:] {
 		product := filepath.Join(p.dir, name)
-		if info, err := os.Stat(product); err == nil && info.ModTime().After(b.chip.Instances().Clock().Add(time.Second)) {
+		if info, err := os.Stat(product); err == nil && info.ModTime().After(now.Add(slack)) {
 			b.try(os.Remove(product))
 		}
 	}

@@ -23,10 +23,10 @@ import (
 // endure lets the agents play while others do the faults. Those may set clocks, so it keeps editing and building too.
 func (b *breaker) endure() {
 	const rebuildEvery = time.Second
-	b.rebuild()
+	b.rebuild(0)
 	b.say("the agents have started")
 	var layouts []layoutAt
-	for until := b.now() + b.Duration; b.now() < until; b.rebuild() {
+	for until := b.now() + b.Duration; b.now() < until; b.rebuild(0) {
 		layouts = append(layouts, layoutAt{b.now(), b.chip.Layout()})
 		b.sleep(min(rebuildEvery, until-b.now()))
 	}
