@@ -40,6 +40,7 @@ const (
 	KeptOpens                    // fs/folder_kept.go: a file that is opened for writing again and again counts as open in between
 	Companions                   // fs/folder_companions.go: the fetched files beside one that is read are granted with it
 	Pickups                      // fs/folder_pickup.go: a gateway asks for a new file at its close, if its own processes have used the like
+	Gleaning                     // fs/folder_glean.go: a kernel that reads a directory's new files in turn asks for the next side by side
 	PostedUnlinks                // fs/folder_unlink.go: the removal of a file that nobody holds does not wait for its home
 	SparedGateway                // fs/folder_crowd.go, sched/driver.go: a gateway for which many write keeps programs away, and has their driver
 	Announcements                // fs/announce.go: a rare change of /tmp is told to its home at once
@@ -118,6 +119,7 @@ var names = [count]string{
 	KeptOpens:        "kept-opens",
 	Companions:       "companions",
 	Pickups:          "pickups",
+	Gleaning:         "gleaning",
 	PostedUnlinks:    "posted-unlinks",
 	SparedGateway:    "spared-gateway",
 	Announcements:    "announcements",

@@ -345,11 +345,13 @@ func (g *grantAttributes) Install(n *node.Node) {
 		return
 	}
 	if s.contentBytes > contentLimit {
-		s.contents, s.contentBytes = map[node.Name][]byte{}, 0
+		s.forgetContents()
 	}
 	s.contentBytes += len(g.Content) - len(s.contents[g.Inode])
 	s.contents[g.Inode] = g.Content
 }
+
+func (s *state) forgetContents() { s.contents, s.contentBytes = map[node.Name][]byte{}, 0 }
 
 type recallAttributes struct{ Inode node.Name }
 

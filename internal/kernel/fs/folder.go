@@ -28,7 +28,7 @@ import (
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
 // folder_open.go, folder_retained.go, folder_kept.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,
-// folder_pickup.go and folder_unlink.go what saves a build's driver its trips, folder_stragglers.go what a job's processes keep when it has ended, folder_blocked.go what follows a server's loss, and
+// folder_pickup.go, folder_glean.go and folder_unlink.go what saves a build its trips, folder_stragglers.go what a job's processes keep when it has ended, folder_blocked.go what follows a server's loss, and
 // folder_inquest.go and folder_absence.go what follows a server's return.
 
 func init() {

@@ -62,6 +62,12 @@ func (g *gateway) pickUp(n *node.Node, f *folder, name node.Name) {
 	}
 	d.looks, d.reads, d.removals = max(d.looks, 1)-1, max(d.reads, 1)-1, max(d.removals, 1)-1
 	n.Switches.Count(tuning.Pickups)
+	part.Of(n).startPickup(n, request)
+}
+
+func (s *state) startPickup(n *node.Node, request askPickup) {
+	s.pickups++
+	s.asking++
 	n.Spawn(&pickup{request: request})
 }
 
@@ -72,13 +78,11 @@ type pickup struct {
 }
 
 func (r *pickup) Serve(t *node.Task) (any, error) {
-	s := part.Of(t.Node)
-	if !r.ask.Begun() {
-		s.asking++
-	}
 	if err := r.ask.Do(t, r.request.File.Inode.Home, r.request); err == node.ErrWait {
 		return nil, err
 	}
+	s := part.Of(t.Node)
+	s.pickups--
 	s.asking--
 	return nil, nil
 }
@@ -90,8 +94,8 @@ type askPickup struct {
 }
 
 func (r askPickup) Serve(t *node.Task) (any, error) {
-	if g := part.Of(t.Node).volunteerAttributes(t, r.File, r.Want); g != nil {
-		return g, nil
+	if in := part.Of(t.Node).grantable(t.Node, r.File); in != nil {
+		return in.grant(t, r.File, r.Want), nil
 	}
 	return nil, nil
 }

@@ -161,6 +161,9 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	case kind == abi.S_IFDIR && (writes(flags) || flags&(abi.O_CREAT|abi.O_TRUNC) != 0):
 		return caps.Ticket{}, abi.EISDIR
 	}
+	if p.found.Volume.Kind == Live && wanted(flags) == wantContent && p.dir.Volume == p.found.Volume {
+		part.Of(t.Node).glean(t.Node, p.dir, p.name, p.found)
+	}
 	if err := p.mayOpen(t, flags); err != nil {
 		return caps.Ticket{}, err
 	}

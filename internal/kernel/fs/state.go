@@ -44,7 +44,9 @@ type state struct {
 	// asking counts the requests under way whose answers may be grants.
 	asking   int
 	askingIn map[node.Name]int // the lookups among them, by directory
+	pickups  int               // among them
 	scan     scan
+	gleaning gleaning
 
 	borrowed     map[lender]*borrowed
 	prefixes     map[lender][]*borrowed // by prefix
