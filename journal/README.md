@@ -163,7 +163,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
 - [where-folders-stand.md](where-folders-stand.md): each aim for folders, with its figure, the designs tried, the floor and the miss.
 - [packs.md](packs.md): small files of a folder are stored together, and fetched in the order of a walk.
-- [a-drivers-trips.md](a-drivers-trips.md): what ninja waits for with each object in a folder; pickups, and an unlink that waits only for the host.
+- [a-drivers-trips.md](a-drivers-trips.md): what ninja, `ar` and a checkout wait for in a folder; pickups, and creates and unlinks that do not wait for a file's home.
 - [reopening-a-log.md](reopening-a-log.md): what a script paid for each `>>log` in a folder.
 - [the-trip-of-a-name.md](the-trip-of-a-name.md): who wakes for a change of a name in a folder, and what is left.
 - [the-servers-work-for-a-name.md](the-servers-work-for-a-name.md): the calls and the CPU of a folder's server for a new file, and its looks without fanotify.
