@@ -126,6 +126,11 @@ func TestEmulatedCommandsHavePIDsOfTheirOwn(t *testing.T) {
 	}
 }
 
+func TestAnEmulatedProgramHasTheHostsName(t *testing.T) {
+	t.Parallel()
+	asUnderQemu(t, upWith(t, rookery(t), "--kernels", "3"), `$Q $P/static system 'uname -n'`)
+}
+
 func TestTheEmulatorInAContainer(t *testing.T) {
 	t.Parallel()
 	asUnderQemu(t, upWith(t, rookery(t), "--kernels", "3"), `H=`+native(t)+`; echo abcdef >f

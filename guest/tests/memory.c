@@ -165,6 +165,26 @@ CASE(remap_moves_grows_and_shrinks) {
     CHECK_EQ(p[2 * PAGE], 9);
 }
 
+CASE(remap_cuts_off_whatever_is_there) {
+    for (int how = 0; how < 4; how++) {
+        on_cpu(how);
+        char *p = memset(private_memory(6 * PAGE), 7, 6 * PAGE), *q = private_memory(2 * PAGE);
+        OK(how % 2 ? munmap(p + 4 * PAGE, PAGE) : mprotect(p + 4 * PAGE, PAGE, PROT_NONE));
+        char *to = how < 2 ? p : q;
+        CHECK_EQ(mremap(p, 6 * PAGE, 2 * PAGE, to == p ? 0 : MREMAP_MAYMOVE | MREMAP_FIXED, to), to);
+        CHECK(all_are(to, 2 * PAGE, 7));
+        CHECK_EQ(READ_RAISES(p + 2 * PAGE), SIGSEGV);
+        CHECK_EQ(READ_RAISES(p + 5 * PAGE), SIGSEGV);
+    }
+    char *p = private_memory(4 * PAGE);
+    OK(munmap(p + PAGE, PAGE));
+    CHECK_EQ(mremap(p, 4 * PAGE, 4 * PAGE, 0), p);
+    CHECK_ERR(mremap(p + PAGE, 3 * PAGE, PAGE, 0), EFAULT);
+    CHECK_EQ(mremap(p, 4 * PAGE, 3 * PAGE, 0), p);
+    CHECK_EQ(p[2 * PAGE], 0);
+    CHECK_EQ(READ_RAISES(p + 3 * PAGE), SIGSEGV);
+}
+
 CASE(remap_moves_into_what_another_cpu_mapped) {
     leave_memory_behind();
     on_cpu(1);

@@ -1,6 +1,10 @@
 package kernel_test
 
-import "testing"
+import (
+	"testing"
+
+	"rookery/internal/replication/sim"
+)
 
 // TestSignalsThatRace runs the guest cases in which one kernel's news can overtake another's. On a real chip
 // it seldom does.
@@ -85,4 +89,26 @@ func TestFailedAttachKeepsATracee(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "../../guest/tests/ptrace.c")
 	eachSeed(t, 1, func(seed uint64) error { return communicate(guest, "an_attach_races_traceme", seed, int(seed)) })
+}
+
+func TestTheEndOfAGroupCostsEachMemberAFewSteps(t *testing.T) {
+	t.Parallel()
+	const workers, kernels = 2000, 2
+	chip := sim.New(sim.Options{Kernels: kernels, Seed: 1, Unsynced: true, Factory: compile(t, "testdata/workers.c").factory(kernels, 0)})
+	defer chip.Close()
+	finish, err := startExpecting(chip, "")
+	if err == nil {
+		err = finish()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	var steps uint64
+	for _, n := range nodesOf(chip, kernels) {
+		steps += n.Ticks - n.Counters.Instructions
+	}
+	const forFork, forTheRest = 10_000, 2000 // to ask all the others takes over 5,000
+	if each := steps / workers; each > forFork+forTheRest {
+		t.Errorf("each of %d workers has cost the kernels %d ticks", workers, each)
+	}
 }

@@ -30,6 +30,9 @@ func (s *session) prepareEmulated(ctx context.Context) (err error) {
 	if s.start.Emulated.CPU == 0 {
 		s.start.Emulated.CPU = s.chip.EmulatorsCPU()
 	}
+	if s.start.Emulated.HostName, err = os.Hostname(); err != nil {
+		return err
+	}
 	if s.start.Cwd, err = unix.Getwd(); err != nil {
 		return fmt.Errorf("the working folder cannot be found: %w", err)
 	}

@@ -26,6 +26,7 @@ const carriedDir = "/host/"
 type launch struct {
 	name      node.Ask
 	release   node.Ask
+	hostname  node.Ask
 	folder    node.Round
 	openedFor string // the mount point of the last named volume
 	caughtUp  bool   // a copy has its view
@@ -135,6 +136,11 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	}
 	if e := start.Emulated; e != nil && e.Release != "" {
 		if err := sysctl.Release.Set(t, &l.release, j.view.Job.Name(), e.Release[:min(len(e.Release), abi.HOST_NAME_MAX)]); err != nil {
+			return err
+		}
+	}
+	if e := start.Emulated; e != nil && e.HostName != "" {
+		if err := sysctl.Hostname.Set(t, &l.hostname, j.view.Job.Name(), e.HostName[:min(len(e.HostName), abi.HOST_NAME_MAX)]); err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,10 @@ type group struct {
 	// line keeps the roots as they are during a walk. A parent that ends or leaves must wait for that, and
 	// so is still there to be walked through.
 	line coherence.Line
+	// unasked is what askOrphaned has left of its last listing of the roots. orphanedAt is the last of those listings
+	// in which the end of a tie has found no other.
+	unasked              []PID
+	listings, orphanedAt uint64
 }
 
 func (g *group) sortedRoots() []PID { return slices.Sorted(maps.Keys(g.roots)) }

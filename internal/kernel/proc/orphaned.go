@@ -13,7 +13,8 @@ import (
 // is there to continue it. It cannot be stopped but by SIGSTOP. If an exit orphans a group that has a stopped
 // member, the group gets SIGHUP and SIGCONT.
 //
-// Only a group's roots have parents outside it, so only they are asked.
+// Only a group's roots have parents outside it, so only they are asked. A process that is dying still counts, until it
+// comes to look at its groups itself. So of many that end together, the last finds the group orphaned.
 
 func init() {
 	codec.Register((*askOrphaned)(nil), (*askTie)(nil), askGuardian{}, (*hangUpOrphaned)(nil))
@@ -24,21 +25,69 @@ func Orphaned(t *node.Task, ask *node.Ask, group PID) (bool, error) {
 	return node.Do[bool](t, ask, Of(t.Node).maker(group), &askOrphaned{Group: group})
 }
 
+// askOrphaned stops at the first tie. It goes on from where the last search of its group stopped, so that the ends
+// of all the members together ask each about once.
 type askOrphaned struct {
 	Group PID
-	round node.Round
+	// ForEnd says that it follows the end of a tie. It answers false if a search for another end, that began later, has answered true.
+	ForEnd bool
+
+	inLine, listed bool
+	since          uint64 // the group's listings when it came
+	width          int
+	round          node.Round
 }
 
 func (r *askOrphaned) Serve(t *node.Task) (any, error) {
-	if g := Of(t.Node).groups[r.Group]; g != nil && r.round.Len() == 0 {
-		for _, pid := range g.sortedRoots() {
-			r.round.Ask(t, t.Node.ID, &askTie{PID: pid, Group: r.Group})
-		}
+	k := Of(t.Node)
+	g := k.groups[r.Group]
+	if g == nil {
+		return !r.ForEnd, nil
 	}
-	if err := r.round.Wait(); err != nil {
+	if !r.inLine {
+		r.since = g.listings
+	}
+	if err := g.line.LockOnce(t, &r.inLine); err != nil {
 		return nil, err
 	}
-	return !anyTrue(&r.round), nil
+	orphaned, err := r.search(t, g)
+	if err != nil {
+		return nil, err
+	}
+	k.unlockGroup(t, r.Group)
+	return orphaned, nil
+}
+
+// search asks twice as many each time. It fails only with ErrWait.
+func (r *askOrphaned) search(t *node.Task, g *group) (orphaned bool, _ error) {
+	if r.ForEnd && g.orphanedAt > r.since {
+		return false, nil
+	}
+	for {
+		if err := r.round.Wait(); err != nil {
+			return false, err
+		}
+		for i := range r.round.Len() {
+			if tie, _ := r.round.Answer(i); tie == true {
+				return false, nil
+			}
+			g.unasked = g.unasked[:len(g.unasked)-1]
+		}
+		if len(g.unasked) == 0 && !r.listed {
+			r.listed, g.unasked = true, g.sortedRoots()
+			g.listings++
+		}
+		if len(g.unasked) == 0 {
+			if r.ForEnd {
+				g.orphanedAt = g.listings
+			}
+			return true, nil
+		}
+		r.round, r.width = node.Round{}, min(max(1, 2*r.width), len(g.unasked))
+		for i := range r.width {
+			r.round.Ask(t, t.Node.ID, &askTie{PID: g.unasked[len(g.unasked)-1-i], Group: r.Group})
+		}
+	}
 }
 
 func anyTrue(round *node.Round) bool {
@@ -60,7 +109,7 @@ func (r *askTie) Serve(t *node.Task) (any, error) {
 	var parent askGuardian
 	if !r.parent.Begun() {
 		p, err := Of(t.Node).find(t, r.PID)
-		if err != nil || p.Dying() || p.attributes.Group != r.Group {
+		if err != nil || p.untied || p.attributes.Group != r.Group {
 			return false, err
 		}
 		parent = p.guardian()
@@ -80,7 +129,7 @@ func (r askGuardian) Serve(t *node.Task) (any, error) {
 		return false, nil
 	}
 	p, err := Of(t.Node).find(t, r.PID)
-	return err == nil && !p.Dying() && p.attributes.Session == r.Session && p.attributes.Group != r.Group, err
+	return err == nil && !p.untied && p.attributes.Session == r.Session && p.attributes.Group != r.Group, err
 }
 
 // abandonGroups is a part of a process's end. It looks at the groups that the process may have tied to the
@@ -90,6 +139,7 @@ func (p *Process) abandonGroups(t *node.Task, round *node.Round) error {
 		return round.Wait()
 	}
 	k, a := p.table, p.attributes
+	p.untied = true
 	if p.rooted && a.Parent != Init {
 		round.Ask(t, k.maker(a.Group), &hangUpOrphaned{Group: a.Group, Session: a.Session, Ended: p.PID, Parent: a.Parent})
 	}
@@ -110,20 +160,23 @@ func (p *Process) abandonGroups(t *node.Task, round *node.Round) error {
 type hangUpOrphaned struct {
 	Group, Session, Ended, Parent PID
 
-	stopped, tied, orphaned, hangUp, resume node.Ask
+	tied, orphaned, stopped, hangUp, resume node.Ask
 }
 
 func (r *hangUpOrphaned) Serve(t *node.Task) (any, error) {
 	here := t.Node.ID
-	if g := Of(t.Node).groups[r.Group]; !r.stopped.Begun() && (g == nil || g.session != r.Session || len(g.roots) == 1 && g.roots[r.Ended]) {
+	if g := Of(t.Node).groups[r.Group]; !r.tied.Begun() && !r.orphaned.Begun() && (g == nil || g.session != r.Session || len(g.roots) == 1 && g.roots[r.Ended]) {
 		return nil, nil
 	}
-	due, err := node.Do[bool](t, &r.stopped, here, &signalGroup{Group: r.Group})
-	if due && r.Ended != 0 {
+	due, err := true, error(nil)
+	if r.Ended != 0 {
 		due, err = node.Do[bool](t, &r.tied, here, askGuardian{r.Parent, r.Group, r.Session})
 	}
 	if due {
-		due, err = Orphaned(t, &r.orphaned, r.Group)
+		due, err = node.Do[bool](t, &r.orphaned, here, &askOrphaned{Group: r.Group, ForEnd: true})
+	}
+	if due {
+		due, err = AnyStopped(t, &r.stopped, r.Group)
 	}
 	if !due {
 		return nil, err

@@ -141,6 +141,7 @@ type homeState struct {
 	firstTracer    PID   // that of its first thread, if that has ended
 	reports        []PID // children with something to tell
 	rooted         bool  // listed by its group
+	untied         bool  // it has come to abandonGroups
 	lastWalk       node.Name
 	// sentToGroup are the signals that have come to its whole group since its exec, and of which ForItsGroup has yet to tell.
 	sentToGroup abi.SigSet

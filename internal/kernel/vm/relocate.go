@@ -68,7 +68,7 @@ func exchanges(t *node.Task, s *Space, step exchangeStep, start, end uint64) (li
 // makePlan puts all that can fail first. It may return ErrWait.
 func (r *relocate) makePlan(t *node.Task, s *Space) error {
 	end, kept := r.Start+r.Size, min(r.Size, r.NewSize)
-	for addr := r.Start; addr < end; addr = arenaEnd(addr) {
+	for addr := r.Start; addr < r.mappedEnd(); addr = arenaEnd(addr) {
 		if s.arenaAt(addr) == nil {
 			return abi.EFAULT
 		}
@@ -77,8 +77,12 @@ func (r *relocate) makePlan(t *node.Task, s *Space) error {
 		r.plan = append(r.plan, exchanges(t, s, step, start, end)...)
 	}
 	r.plan = nil
-	add(verify, r.Start, end)
-	add(deliver, r.Start+kept, end) // nothing is bound for there, so this unmaps it
+	add(verify, r.Start, r.mappedEnd())
+	for addr := r.Start + kept; addr < end; addr = arenaEnd(addr) {
+		if s.arenaAt(addr) != nil {
+			add(deliver, addr, min(end, arenaEnd(addr))) // nothing is bound for there, so this unmaps it
+		}
+	}
 	if r.To == 0 && r.NewSize <= r.Size {
 		r.To = r.Start
 		return nil

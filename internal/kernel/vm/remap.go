@@ -16,6 +16,14 @@ type Remap struct {
 	To uint64
 }
 
+// mappedEnd is how far from Start there must be no hole. What is cut off is only unmapped, and what stays in place is not looked at.
+func (r Remap) mappedEnd() uint64 {
+	if r.To == 0 && r.NewSize <= r.Size {
+		return r.Start + PageSize
+	}
+	return r.Start + min(r.Size, r.NewSize)
+}
+
 // Do may return ErrWait.
 func (r Remap) Do(t *node.Task, ask *node.Ask, s *Space) (uint64, error) {
 	a, err := s.reach(t, r.Start, false)
@@ -77,7 +85,7 @@ func (r *remap) concerns(l loan) bool {
 func (r *remap) destination(a *arena) (uint64, error) {
 	end, newEnd := r.Start+r.Size, r.Start+r.NewSize
 	switch {
-	case !a.covers(r.Start, end):
+	case !a.covers(r.Start, r.mappedEnd()):
 		return 0, abi.EFAULT
 	case len(a.mappings) >= MostMappings:
 		return 0, abi.ENOMEM

@@ -126,6 +126,7 @@ func findKept(all []segment, d *statedir.Dir) kept {
 }
 
 // keep returns a host's segments. If it has none, or is to begin anew, it begins some under a fresh name.
+// It returns none where a segment cannot be made, or found again: the memos are then files.
 // It also removes those of folders that are gone, unless they are in use: their host may see other mounts.
 func keep(d *statedir.Dir, fresh replica.MemoName) kept {
 	all, own := ownSegments(), labelFor(d, fresh)
@@ -140,7 +141,10 @@ func keep(d *statedir.Dir, fresh replica.MemoName) kept {
 		}
 	}
 	if len(k) == 0 {
-		_, _ = k.add(own, 0) // with none the memos are files
+		if _, err := k.add(own, 0); err == nil && len(findKept(ownSegments(), d)) == 0 { // kernel.shm_rmid_forced has ended it, or /proc hides it
+			k[0].remove()
+			return nil
+		}
 	}
 	return k
 }

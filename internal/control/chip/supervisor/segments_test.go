@@ -2,11 +2,14 @@ package supervisor
 
 import (
 	"os"
+	"os/exec"
 	"slices"
+	"syscall"
 	"testing"
 
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
+	"rookery/internal/harness/need"
 	"rookery/internal/replication/replica"
 )
 
@@ -72,5 +75,26 @@ func TestTheMemosOfARemovedFolderGoWhenAnyHostStarts(t *testing.T) {
 	}
 	if left := len(segmentsOf(gone)); left > 0 {
 		t.Errorf("%d are left", left)
+	}
+}
+
+func TestMemosAreFilesWhereNoSegmentLasts(t *testing.T) {
+	const inside = "ROOKERY_TEST_OWN_IPC"
+	if os.Getenv(inside) == "" {
+		need.Root(t, "for an IPC namespace")
+		cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		cmd.Env, cmd.SysProcAttr = append(os.Environ(), inside+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWIPC}
+		if said, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+		return
+	}
+	if err := os.WriteFile("/proc/sys/kernel/shm_rmid_forced", []byte("1"), 0); err != nil { // it is the namespace's alone
+		t.Fatal(err)
+	}
+	d := &statedir.Dir{State: t.TempDir(), Founders: []string{"first"}}
+	d.Hosts = make([]config.Host, replica.LeastHosts)
+	if k := keep(d, 7); len(k) > 0 {
+		t.Errorf("a supervisor is promised %d segments, and would find %d", len(k), len(segmentsOf(d)))
 	}
 }

@@ -18,6 +18,8 @@ type Emulated struct {
 	CPU riscv.Extensions
 	// Release, unless it is empty, is what uname gives for the kernel's.
 	Release string
+	// HostName, unless it is empty, is the machine's, which the host's /etc/hosts knows.
+	HostName string
 	// HostMachine is the e_machine of the programs that the client can run for the job, or 0.
 	HostMachine uint16
 	// HostPID is the client's own.
