@@ -110,6 +110,8 @@ func (f *fakeFile) stat() foldermsg.Stat {
 
 // A fakeServer serves one folder of a fakeHost. It takes a message only when it is stepped.
 type fakeServer struct {
+	listings int // how many it has been asked for
+
 	host   *fakeHost
 	top    string
 	folder foldermsg.Folder
@@ -195,6 +197,7 @@ func (s *fakeServer) step() {
 	case foldermsg.Sync:
 		s.outbox = append(s.outbox, foldermsg.Synced(m))
 	case foldermsg.List:
+		s.listings++
 		s.notify()
 		s.outbox = append(s.outbox, s.list(m))
 	case foldermsg.Fetch:

@@ -125,6 +125,8 @@ type folder struct {
 	holds   map[node.Name]*holder
 	holders []*holder
 	tracing int
+	// traced has the last lister that a tracer has started for each directory, while there are tracers.
+	traced map[node.Name]*lister
 	// keepers are the kernels that may keep each file: see folder_kept.go.
 	keepers map[node.Name]node.Set
 	// closed has the files that linger, the oldest first.

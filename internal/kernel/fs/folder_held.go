@@ -326,7 +326,9 @@ func (r *tracer) Serve(t *node.Task) (any, error) {
 	if file := g.files.Look(r.file); r.follows && file != nil && !file.released && len(file.names) == 0 {
 		r.giveUp(t.Node, g, file)
 	}
-	r.folder.tracing--
+	if r.folder.tracing--; r.folder.tracing == 0 {
+		r.folder.traced = nil
+	}
 	g.changed.WakeAll()
 	return nil, nil
 }
@@ -377,7 +379,7 @@ func (r *tracer) step(t *node.Task, g *gateway) error {
 	if r.lister == nil {
 		r.list(n, f.top, found.Path)
 	}
-	if r.lister.done {
+	for r.lister.done {
 		name, rest, more := strings.Cut(r.rest, "/")
 		if !more || !g.isDirectory(r.lister.dir) || !part.Of(n).shards.Look(r.lister.dir).entry(name).isDir() {
 			return nil
@@ -387,8 +389,18 @@ func (r *tracer) step(t *node.Task, g *gateway) error {
 	return g.changed.Wait(t)
 }
 
+// list makes do with any listing that is asked for after the tracer's own question, so files that have moved together share one.
 func (r *tracer) list(n *node.Node, dir node.Name, rest string) {
-	r.lister, r.rest = &lister{folder: r.folder, dir: dir, all: true}, rest
+	f := r.folder
+	r.lister, r.rest = f.traced[dir], rest
+	if l := r.lister; l != nil && l.err == nil && (l.question == nil && !l.done || l.question != nil && l.question.number > r.question.number) {
+		return
+	}
+	if f.traced == nil {
+		f.traced = map[node.Name]*lister{}
+	}
+	r.lister = &lister{folder: f, dir: dir, all: true}
+	f.traced[dir] = r.lister
 	n.Spawn(r.lister)
 }
 
