@@ -86,7 +86,7 @@ func (a *attempt) changeAttributes() error {
 	}
 	a.leave(at, now, known && now.size() == f.size(), wasTold && a.result.Note+a.result.Problem == "")
 	if a.result.File.Version != (foldermsg.Version{}) && (sets&foldermsg.SetsXattrs != 0 || !wasTold || f.mode&0o400 == 0) && a.hasOtherXattrs(f) {
-		a.result.File.Version.Ctime-- // so that the chip takes them from the Listing that follows
+		a.result.File.Version = unlistedVersion(now) // so that the chip takes them from the Listing that follows
 		a.noteOwn(at, now, false)
 	}
 	return nil

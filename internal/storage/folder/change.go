@@ -216,7 +216,7 @@ func (a *attempt) leave(at event, now status, known, told bool) {
 		a.result.File = a.stateOf(now)
 	}
 	if known && a.isDatedElsewhere(now) { // so that the chip takes the times from the Listing that follows
-		a.result.File.Version.Ctime--
+		a.result.File.Version = unlistedVersion(now)
 		told = false
 	}
 	a.noteOwn(at, now, known && told)

@@ -106,8 +106,14 @@ func (a *attempt) noteWritten(before, now status, known bool) {
 // versionOf is the version that the chip is told. It differs from the host's after a change that has left that alone.
 func (s *server) versionOf(st status) foldermsg.Version {
 	if c := s.copies[st.id]; c.version == st.version {
-		st.version.Ctime -= c.silentChanges % silentVersions
+		st.version.Ctime -= c.silentChanges % (silentVersions - 1)
 	}
+	return st.version
+}
+
+// unlistedVersion is one that versionOf never gives. A chip that has it from a Result takes the file anew from the Listing that follows.
+func unlistedVersion(st status) foldermsg.Version {
+	st.version.Ctime -= silentVersions - 1
 	return st.version
 }
 
