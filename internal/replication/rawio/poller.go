@@ -166,7 +166,8 @@ func (p *Poller) showOnPorch(events uint32) {
 
 func (p *Poller) Brisk() bool { return p.pause < briskPause }
 
-// Park has the loop sleep as Go expects for a while, because another goroutine has work.
+// Park has the loop sleep as Go expects for a while, because another goroutine has work, or it makes an ordinary system call.
+// The monitor then sleeps again at once. It would otherwise poll for 10 ms, and stop the loop with a signal.
 func (p *Poller) Park() { p.parkUntil = Now() + monitorPeriod }
 
 func (p *Poller) arm(deadline, t int64) {
