@@ -53,6 +53,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [where-the-time-goes.md](where-the-time-goes.md): a batch beside the day, by phase and along its critical path; what had pushed the chip over the cliff.
 - [brief-children.md](brief-children.md): why `exec` was the slowest call of the day; the table once more; small savings that were left out.
 - [halving-a-change.md](halving-a-change.md): where a change's 9 µs go, streaks of quick calls, and why it was not halved.
+- [small-cuts.md](small-cuts.md): a profile of `workday` by part; fewer wake-ups of the runtime, riders and even keepers, and why two cores were not found.
 - [fewer-trips.md](fewer-trips.md): enclosures, escorts and windows of 20 ms; a model of the windows, and why a close must wait.
 - [builds-against-qemu.md](builds-against-qemu.md): where each aim for builds, links, tests and pipelines stands, with its designs, its roofline and its miss.
 - [a-builds-path.md](a-builds-path.md): scripts that were parted from their logs, what one compiler leaves to the next, and what stands in the way.
