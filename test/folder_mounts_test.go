@@ -9,10 +9,15 @@ import (
 // inMountNamespace runs a script in a new folder, where it may mount things. There `job SCRIPT` runs a job in the folder "a job".
 func inMountNamespace(t *testing.T, script string) string {
 	needMounts(t)
+	return inNamespaces(t, "-Urm", script)
+}
+
+// inNamespaces is inMountNamespace for any options of unshare.
+func inNamespaces(t *testing.T, options, script string) string {
 	debian(t)
 	job := rookery(t).Command(within(t, 1), "run", "--kernels", "3", "--image", imageName, "--dir", "a job", "--", "sh", "-ec")
 	const prelude = `mkdir "a job"; job() { "${command[@]}" "$1"; }; command=("$@"); `
-	cmd := exec.CommandContext(within(t, 1), "unshare", append([]string{"-Urm", "bash", "-eo", "pipefail", "-c", prelude + script, "bash"}, job.Args...)...)
+	cmd := exec.CommandContext(within(t, 1), "unshare", append([]string{options, "bash", "-eo", "pipefail", "-c", prelude + script, "bash"}, job.Args...)...)
 	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), job.Env...)
 	return run(t, cmd)
 }

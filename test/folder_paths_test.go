@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -18,6 +19,42 @@ func TestAWriteOnOverlayfsGoesToTheNameThatWasOpened(t *testing.T) {
 		mount -t overlay none "a job" -o userxattr,lowerdir=l/lower,upperdir=l/upper,workdir=l/work
 		mount -t overlay none linux -o userxattr,lowerdir=l/lower,upperdir=l/upper2,workdir=l/work2
 		job '`+calls+`' >said; (cd linux; sh -ec '`+calls+`') | diff - said; diff -r linux "a job"`), "")
+}
+
+// A file that is copied up gets a new ctime. It keeps its number if it has one name, or if the overlay has an index.
+func TestACopyUpOnOverlayfsIsNoEditOfTheHosts(t *testing.T) {
+	t.Parallel()
+	need.Root(t, "for an overlay with an index")
+	needMounts(t)
+	const needsTwo = `mv $x $z; rm $y`
+	stories := []string{
+		`echo new >$x`, `echo new >>$x`, `printf N 1<>$x`, `truncate -s 1 $x`, `chmod 600 $x; echo new >$y`, `touch $x; printf N 1<>$y`,
+		`mv $x $z; echo new >$z`, `ln $x $z; echo new >$z`, `rm $x; echo new >$y`, `echo new >$z; mv $z $x; echo more >$y`,
+		`cat $y; echo new >$x; echo more >>$y`, `exec 3<$y; echo new >>$x; cat <&3`, `: >>$x; rm $y`, needsTwo,
+		`exec 3>>$x; echo new >$y`, `exec 3>>$x 4>>$y; truncate -s 1 $x`, `echo new >>$x; printf N 1<>$y; echo last >$x`,
+	}
+	var calls, lower strings.Builder
+	for i, story := range stories {
+		fmt.Fprintf(&lower, `for n in a c s; do echo old >${n}%[1]d; done; ln a%[1]d b%[1]d; ln c%[1]d in/d%[1]d; `, i)
+		for _, names := range [][2]string{{"a", "b"}, {"in/d", "c"}, {"s", "s"}} {
+			if names[0] != names[1] || story != needsTwo {
+				fmt.Fprintf(&calls, "x=%[1]s%[3]d y=%[2]s%[3]d z=%[1]s%[3]dz; %[4]s\n", names[0], names[1], i, story)
+			}
+		}
+	}
+	calls.WriteString(`grep -r . | LC_ALL=C sort; find -type f -printf "%p %m %n %s\n" | LC_ALL=C sort`)
+	for _, kind := range [][2]string{{"on", "644"}, {"on", "755"}, {"off", "644"}, {"off", "755"}} { // the host is asked whether a program runs
+		index, mode := kind[0], kind[1]
+		t.Run("index="+index+",mode="+mode, func(t *testing.T) {
+			t.Parallel()
+			expect(t, "the differences from Linux", inNamespaces(t, "-m", `mkdir l linux; mount -t tmpfs none l; mkdir -p l/{lower/in,upper,work,upper2,work2}
+				(cd l/lower; `+lower.String()+`chmod `+mode+` [acs]*)
+				mount -t overlay none "a job" -o index=`+index+`,lowerdir=l/lower,upperdir=l/upper,workdir=l/work
+				mount -t overlay none linux -o index=`+index+`,lowerdir=l/lower,upperdir=l/upper2,workdir=l/work2
+				calls='`+calls.String()+`'
+				job "$calls" >said; (cd linux; sh -ec "$calls") | diff - said; diff -r linux "a job"`), "")
+		})
+	}
 }
 
 func TestADescriptorOnOverlayfsFollowsTheNameThatWasOpened(t *testing.T) {

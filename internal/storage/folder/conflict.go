@@ -24,8 +24,7 @@ func sameWrites(a, b foldermsg.Version) bool { return a.Size == b.Size && a.Mtim
 
 // isSeen reports whether a file has the very version that the chip knows.
 func (s *server) isSeen(t foldermsg.Target, st status) bool {
-	now := s.stateOf(st)
-	return now == s.expected(t) || now == s.ledger.left[t.Handle]
+	return s.isAsIn(s.expected(t), st) || s.isAsIn(s.ledger.left[t.Handle], st)
 }
 
 // hasUnseenBytes reports whether a regular file may have other bytes than the chip takes its Target to have.

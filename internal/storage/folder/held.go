@@ -151,16 +151,20 @@ func (h *handles) countMapped(f *heldFile, more int) {
 // probe answers a Probe. Linux tells only a writer that a program is running.
 func (s *server) probe(ctx context.Context, m foldermsg.Probe) error {
 	answer := foldermsg.Probed{Question: m.Question}
-	if f, _, err := s.find(m.File); err == nil {
+	var copied event
+	if f, name, err := s.find(m.File); err == nil {
 		w, err := f.reopen(unix.O_WRONLY | unix.O_NONBLOCK)
 		if err == nil {
 			w.Close()
 		} else if err == unix.ETXTBSY {
 			answer.Errno = abi.ETXTBSY
 		}
+		if s.noteOwnCopyUp(f) {
+			copied = name
+		}
 		f.close()
 	}
-	return s.send(ctx, answer)
+	return s.answerProbe(ctx, answer, copied)
 }
 
 // trace answers a Locate.

@@ -141,6 +141,7 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 	if needsRanged && err == nil {
 		l.shared = f.isRegular() && s.mayBeShared(m.File.Handle, f)
 		err = l.openRanged(f, writes)
+		s.noteOwnCopyUp(f)
 	}
 	return name, err
 }

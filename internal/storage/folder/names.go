@@ -171,6 +171,7 @@ func (a *attempt) destroyed(st status) {
 		delete(a.xattrs, a.chipID(st))
 		delete(a.lastNames, st.id)
 		delete(a.kinships, st.id)
+		delete(a.copyUps, st.id)
 		delete(a.views, st.id)
 		delete(a.unlinked, st.id)
 		delete(a.dirs, st.id)

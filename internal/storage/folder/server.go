@@ -131,9 +131,10 @@ type session struct {
 	// layered has the names of the files that were fetched from overlayfs, which were last looked at at sweptAt.
 	layered map[*directory]map[string]bool
 	sweptAt time.Time
-	// lastNames is as in twins.go, and kinships as in traits.go.
+	// lastNames is as in twins.go, kinships as in traits.go, and copyUps as in copyup.go.
 	lastNames map[foldermsg.FileID]event
 	kinships  map[foldermsg.FileID]kinship
+	copyUps   map[foldermsg.FileID]ownCopyUps
 	// restless is as the chip was last told, and stories are for the report that is being made.
 	restless map[foldermsg.FileID]bool
 	stories  map[event]foldermsg.Story
@@ -186,6 +187,7 @@ func (s *server) run(ctx context.Context) error {
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{}, layered: map[*directory]map[string]bool{},
 			lastNames: map[foldermsg.FileID]event{}, paths: map[foldermsg.FileID]int{}, restless: map[foldermsg.FileID]bool{}, stories: map[event]foldermsg.Story{},
 			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{}, kinships: map[foldermsg.FileID]kinship{},
+			copyUps:   map[foldermsg.FileID]ownCopyUps{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{}, packs: map[image.Hash]bool{},
 		}
 		err = s.converse(ctx)

@@ -124,24 +124,25 @@ func (s *server) followCopy(t foldermsg.Target, left *foldermsg.State) {
 
 // part answers a Probe that Parts. Overlayfs copies a file up under the one name by which it is first changed, or opened for that.
 func (s *server) part(ctx context.Context, m foldermsg.Probe) error {
-	return s.send(ctx, foldermsg.Probed{Question: m.Question, Errno: errnoOf(s.copyUp(m.File))})
+	copied, err := s.copyUp(m.File)
+	return s.answerProbe(ctx, foldermsg.Probed{Question: m.Question, Errno: errnoOf(err)}, copied)
 }
 
-// copyUp fails with ESTALE unless the path still leads to the same file afterwards.
-func (s *server) copyUp(t foldermsg.Target) error {
+// copyUp fails with ESTALE unless the path still leads to the same file afterwards. It returns the name if that has a new version.
+func (s *server) copyUp(t foldermsg.Target) (copied event, _ error) {
 	p, err := s.locate(t.Path)
 	if err != nil {
-		return err
+		return copied, err
 	}
 	defer p.close()
 	if !s.isExpected(t, p.found) {
-		return unix.ESTALE
+		return copied, unix.ESTALE
 	} else if s.guard.checkChange(p.dir, p.name, p.found) != nil { // the change itself is refused
-		return nil
+		return copied, nil
 	}
 	f, err := s.open(p)
 	if err != nil {
-		return err
+		return copied, err
 	}
 	defer f.close()
 	w, err := f.reopen(unix.O_WRONLY | unix.O_NONBLOCK)
@@ -151,11 +152,13 @@ func (s *server) copyUp(t foldermsg.Target) error {
 		err = f.chmod(f.perm())
 	}
 	if err != nil && err != unix.EPERM { // or else it is not the user's to change, and the call has its own error
-		return err
+		return copied, err
 	}
 	now, err := s.systems.stat(p.dir.fd, p.name)
 	if err != nil || now.id != f.id {
-		return unix.ESTALE
+		return copied, unix.ESTALE
+	} else if s.noteOwnCopyUp(f) {
+		copied = s.nameOf(p)
 	}
-	return nil
+	return copied, nil
 }

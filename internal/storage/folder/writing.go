@@ -38,6 +38,7 @@ func (s *server) beginWriting(handle foldermsg.Handle) {
 	}
 	r := rivalry{shared: s.mayBeShared(handle, f), found: st.version}
 	if open, err := f.reopenOverriding(access | unix.O_NONBLOCK); err == nil {
+		s.noteOwnCopyUp(f)
 		held.keepWriter(open, r)
 	}
 }
