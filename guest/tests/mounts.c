@@ -635,6 +635,34 @@ MOUNT_CASE(a_tmpfs_is_read_only_in_every_namespace_or_in_none) {
     OK(mkdir("m/after", 0755));
 }
 
+MOUNT_CASE(a_remount_and_another_namespaces_writer_never_both_succeed) {
+    int up[2], down[2];
+    char byte;
+    TMPFS("m", 0, "");
+    OK(close(OK(creat("m/file", 0644)))), OK(pipe(up)), OK(pipe(down));
+    on_cpu(0);
+    pid_t writer = CHILD(2,
+        own_mounts();
+        OK(close(down[1])), OK(write(up[1], "r", 1));
+        while (OK(read(down[0], &byte, 1))) {
+            usleep(byte * 40);
+            int fd = open("m/file", O_WRONLY);
+            CHECK(fd >= 0 || errno == EROFS);
+            CHECK_EQ(read(down[0], &byte, 1), 1);
+            CHECK(fd < 0 || (byte == 'n' && close(fd) == 0));
+            OK(write(up[1], "r", 1));
+        });
+    OK(close(up[1]));
+    for (char round = 0; OK(read(up[0], &byte, 1)) && round < 20; round++) {
+        OK(remount_system(0)), OK(write(down[1], &round, 1));
+        int refused = remount_system(MS_RDONLY) != 0;
+        CHECK(!refused || errno == EBUSY);
+        OK(write(down[1], refused ? "n" : "y", 1));
+    }
+    OK(close(down[1]));
+    EXITS(writer, 0);
+}
+
 MOUNT_CASE(a_removed_file_that_is_in_use_keeps_its_tmpfs_writable) {
     TMPFS("m", 0, "");
     for (int i = 0; i < 8; i++) {

@@ -11,3 +11,5 @@
 **Tests** `TestOpenFilesThatMoveTogetherShareTheirListings`: 40 files took 80 listings.
 
 **Cost** None.
+
+**What is left** A smaller square. After each report and each fetch the server looks at every held file that is restless (`noteRest`, `noteRestlessBefore`), which is a fifth of the run's CPU time by `perf`.

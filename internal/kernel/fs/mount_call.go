@@ -28,8 +28,8 @@ type MountCall struct {
 	finders        [2]finder
 	system, change node.Ask
 	// forAll is what a remount of a tmpfs changes in every namespace.
-	forAll           *setSystem
-	trial, spreading node.Ask
+	forAll *setSystem
+	trial  node.Ask
 }
 
 // The places of the two paths.
@@ -86,13 +86,13 @@ func (m *MountCall) run(t *node.Task, walkFlags int, plan func(t *node.Task, on 
 			request.Given = m.Caller.givenTable(t.Node)
 		}
 	}
-	if err := m.change.Do(t, namespace.Home(m.namespace()), request); err != nil || m.forAll == nil {
-		return err
+	if m.forAll != nil {
+		return m.change.Do(t, m.forAll.Volume.Anchor, &remountSystem{Namespace: m.namespace(), Own: request, ForAll: *m.forAll})
 	}
-	return m.forAll.spread(t, &m.spreading)
+	return m.change.Do(t, namespace.Home(m.namespace()), request)
 }
 
-// planForAll is the end of the plan of a remount that is permitted.
+// planForAll is the end of the plan of a remount that is permitted. Its trial spares one that is busy its change of size, and its writers a wait.
 func (m *MountCall) planForAll(t *node.Task, e remount, on *station) error {
 	if !e.OfSystem || e.Mount == 0 || !on.Volume.isTmpfs() {
 		return nil

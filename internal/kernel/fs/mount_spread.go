@@ -12,12 +12,67 @@ import (
 )
 
 // Each namespace has its own copy of a tmpfs's fileSystem. So a remount of that has three steps: every kernel is asked whether
-// it may become read-only, the caller's table is changed, and all others follow. A writer that begins in another namespace
-// between the first and the last keeps its open file.
+// it may become read-only, the caller's table is changed, and all others follow.
+//
+// Invariant: from before the first step until after the last, no call on any kernel begins to change a tmpfs that is to be read-only.
 //
 // Invariant: the last step goes out from the tmpfs's anchor, so every table has remounts in the same order.
 
-func init() { codec.Register((*spreadSystem)(nil), setSystem{}) }
+func init() { codec.Register((*spreadSystem)(nil), setSystem{}, (*remountSystem)(nil), fenceSystem{}) }
+
+// remountSystem takes those steps at the tmpfs's anchor, so they end whatever becomes of the caller.
+type remountSystem struct {
+	Namespace namespace.ID
+	Own       *changeMounts // until it is sent there
+	ForAll    setSystem
+
+	fencing, opening         node.Round
+	trial, change, spreading node.Ask
+}
+
+func (r *remountSystem) Serve(t *node.Task) (any, error) {
+	var err error
+	volume, fences := r.ForAll.Volume, r.ForAll.ReadOnly
+	if fences {
+		if err := r.fencing.AskAll(t, t.Node.Everyone(), fenceSystem{volume, 1}); err != nil {
+			return nil, err
+		}
+		err = setSystem{Volume: volume, Trial: true}.spread(t, &r.trial)
+	}
+	if err == nil {
+		own := r.Own
+		r.Own, err = nil, r.change.Do(t, namespace.Home(r.Namespace), own)
+	}
+	if err == nil {
+		err = r.ForAll.spread(t, &r.spreading)
+	}
+	if fences && err != node.ErrWait {
+		err = cmp.Or(r.opening.AskAll(t, t.Node.Everyone(), fenceSystem{volume, -1}), err)
+	}
+	return nil, err
+}
+
+// systemFences counts the remounts that hold back the writers of each tmpfs.
+type systemFences struct {
+	counts  map[Volume]int
+	writers node.Queue
+}
+
+var systemFencesPart = node.NewPart(func(*node.Node) *systemFences { return &systemFences{counts: map[Volume]int{}} })
+
+type fenceSystem struct {
+	Volume Volume
+	More   int
+}
+
+func (r fenceSystem) Serve(t *node.Task) (any, error) {
+	f := systemFencesPart.Of(t.Node)
+	if f.counts[r.Volume] += r.More; f.counts[r.Volume] == 0 {
+		delete(f.counts, r.Volume)
+		f.writers.WakeAll()
+	}
+	return nil, nil
+}
 
 // setSystem edits the mounts of a tmpfs. A Trial only finds out whether that would fail.
 type setSystem struct {

@@ -73,6 +73,9 @@ func (p *Path) secureMount(t *node.Task) error {
 	if p.purpose == toLook || p.caller.Guardian == nil || at.mount == m.secured || at.table.Private || at.table.find(at.mount.ID) == nil {
 		return nil
 	}
+	if f := systemFencesPart.Of(t.Node); p.purpose == toChange && f.counts[at.Volume] > 0 {
+		return f.writers.Wait(t)
+	}
 	tb, err := namespace.Value[*mountTable](t, at.table.ID)
 	if err == node.ErrWait {
 		return err
