@@ -94,7 +94,7 @@ func TestFailedAttachKeepsATracee(t *testing.T) {
 func TestTheEndOfAGroupCostsEachMemberAFewSteps(t *testing.T) {
 	t.Parallel()
 	const workers, kernels = 2000, 2
-	chip := sim.New(sim.Options{Kernels: kernels, Seed: 1, Unsynced: true, Factory: compile(t, "testdata/workers.c").factory(kernels, 0)})
+	chip := sim.New(sim.Options{Kernels: kernels, Seed: 1, Unsynced: true, Factory: compile(t, "testdata/group_end.c").factory(kernels, 0)})
 	defer chip.Close()
 	finish, err := startExpecting(chip, "")
 	if err == nil {
