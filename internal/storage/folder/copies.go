@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"slices"
@@ -374,6 +375,14 @@ func (r *reading) copy(ctx context.Context, put func(*os.File) (image.Entry, err
 	defer context.AfterFunc(ctx, func() { open.Close() })() // or else a huge file would hold up the end of the command
 	r.doubtful, r.written = judge(open, r.status, on)
 	r.entry, err = put(open)
+	return storeError(err)
+}
+
+// storeError keeps a file that the store has lost from passing for one that the host does not have.
+func storeError(err error) error {
+	if errors.Is(err, unix.ENOENT) {
+		return errors.New(err.Error())
+	}
 	return err
 }
 

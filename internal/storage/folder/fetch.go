@@ -69,7 +69,7 @@ func (s *server) fetchNow(ctx context.Context, questions []foldermsg.Fetch, read
 	err := ctx.Err()
 	for i, r := range readings {
 		if err == nil {
-			r.err = cmp.Or(r.err, failure)
+			r.err = cmp.Or(r.err, storeError(failure))
 			err = s.answerFetch(ctx, questions[i], r)
 		}
 		r.close()
