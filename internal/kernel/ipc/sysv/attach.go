@@ -196,8 +196,8 @@ func (r report) Deliver(n *node.Node, _ node.ID) {
 	}
 	s.note(r.change, r.made)
 	s.atime, s.dtime = max(s.atime, r.atime), max(s.dtime, r.dtime)
-	if r.pid != 0 {
-		s.lastUser = r.pid
+	if r.pid != 0 && r.made >= s.lastUse { // the reports of two kernels may pass each other
+		s.lastUser, s.lastUse = r.pid, r.made
 	}
 }
 

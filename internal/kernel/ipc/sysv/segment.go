@@ -28,6 +28,7 @@ type segment struct {
 	path  string // for /proc/PID/maps
 
 	creator, lastUser int32
+	lastUse           int64 // by the kernels' clock
 	atime, dtime      int64
 	// reported is the sum of the reports of attachments, and counted is what the last census found (attach.go).
 	reported int64
