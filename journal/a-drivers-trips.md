@@ -39,6 +39,9 @@ With gcc at `-O0` and `-j16`, 102 objects, hosts 1 ms apart and the driver pinne
 | 09feb632 | 6.9 | 11.7 | 1.70 |
 | all changes | 6.3 | 7.4 | 1.17 |
 
+At `-j32` on 24 kernels, with nothing pinned and the day's other changes, make took 5.7 and 6.0 s before and 4.7 and 4.6 after, and ninja 13.2 and 13.7 s before and 7.5 and 8.2 after.
+That is a ratio of 2.3 and then 1.7. Compiles at `-O0` are short, so four trips an object still bound it. The 408 objects on 8 hosts of 32 cores were not timed with these runs.
+
 `rookery bench build --quick --scale 0.25 --kernels 32`, in turn, made 33,057 and 32,328 jobs an hour before, and 33,333 and 33,366 after, with other changes of the same day.
 
 ## Options
