@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"slices"
@@ -106,8 +107,14 @@ func (a *attempt) noteWritten(before, now status, known bool) {
 // versionOf is the version that the chip is told. It differs from the host's after a change that has left that alone.
 func (s *server) versionOf(st status) foldermsg.Version {
 	if c := s.copies[st.id]; c.version == st.version {
-		st.version.Ctime -= c.silentChanges % silentVersions
+		st.version.Ctime -= c.silentChanges % (silentVersions - 1)
 	}
+	return st.version
+}
+
+// unlistedVersion is one that versionOf never gives. A chip that has it from a Result takes the file anew from the Listing that follows.
+func unlistedVersion(st status) foldermsg.Version {
+	st.version.Ctime -= silentVersions - 1
 	return st.version
 }
 
@@ -368,6 +375,14 @@ func (r *reading) copy(ctx context.Context, put func(*os.File) (image.Entry, err
 	defer context.AfterFunc(ctx, func() { open.Close() })() // or else a huge file would hold up the end of the command
 	r.doubtful, r.written = judge(open, r.status, on)
 	r.entry, err = put(open)
+	return storeError(err)
+}
+
+// storeError keeps a file that the store has lost from passing for one that the host does not have.
+func storeError(err error) error {
+	if errors.Is(err, unix.ENOENT) {
+		return errors.New(err.Error())
+	}
 	return err
 }
 
