@@ -402,13 +402,19 @@ func (r *reading) openAsOwner() (*os.File, error) {
 func (s *server) secure(ctx context.Context, readings []*reading) error {
 	var entries []image.Entry
 	for _, r := range readings {
-		if r.err == nil && r.entry.Size > 0 && !r.secured { // also one that was secured before, which the chip may have given up since
-			entries = append(entries, r.entryFor(r.entry.Content, r.entry.Size))
+		// The chip may have given up one that was secured under an earlier hold.
+		if e := r.entryFor(r.entry.Content, r.entry.Size); r.err == nil && r.entry.Size > 0 && !r.secured && !(r.reused && s.secured[e.Content]) {
+			entries = append(entries, e)
 		}
 	}
 	if entries = slices.Compact(entries); len(entries) > 0 {
 		if err := s.config.Contents.Secure(ctx, entries); err != nil {
 			return err
+		}
+		if s.config.Contents.IsHolding() {
+			for _, e := range entries {
+				s.secured[e.Content] = true
+			}
 		}
 	}
 	s.noteCopies(readings)
@@ -451,6 +457,7 @@ func (s *server) releaseLater(ctx context.Context) error {
 		return nil
 	}
 	clear(s.programs)
+	clear(s.secured)
 	s.forgetPacks()
 	err := s.askDate(ctx, nil)
 	s.dateQuestions[len(s.dateQuestions)-1].release = s.config.Contents.CutHold()
@@ -464,6 +471,7 @@ func (s *server) endHolds() {
 			q.release()
 		}
 	}
+	clear(s.secured)
 	s.config.Contents.CutHold()()
 }
 

@@ -124,6 +124,7 @@ type session struct {
 	handles       handles
 	views         map[foldermsg.FileID]*view
 	packs         map[image.Hash]bool // see hasCopy
+	secured       map[image.Hash]bool // under the present hold
 	replay        *replay             // while changes with no record are made again
 	// unlinked has the versions in which the chip has left files by removing one of their names. It may know the others by another Handle.
 	unlinked map[foldermsg.FileID]foldermsg.Version
@@ -189,6 +190,7 @@ func (s *server) run(ctx context.Context) error {
 			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{}, kinships: map[foldermsg.FileID]kinship{},
 			copyUps:   map[foldermsg.FileID]ownCopyUps{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{}, packs: map[image.Hash]bool{},
+			secured: map[image.Hash]bool{},
 		}
 		err = s.converse(ctx)
 		if failure := s.endSession(ctx, errors.Is(err, ErrExpired)); failure != nil {
@@ -354,7 +356,7 @@ func (s *server) converse(ctx context.Context) error {
 				s.leaveLocks()
 			}
 		case <-releaseDue:
-			releaseDue, err = nil, s.releaseLater(ctx)
+			releaseDue, err = nil, s.releaseAfterWaiting(ctx, arrivals)
 		case <-syncDue:
 			syncDue = nil
 			s.startSync()
@@ -370,6 +372,16 @@ func (s *server) converse(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// releaseAfterWaiting first handles the messages that have come. They may ask for what is held, which would have to be secured again.
+func (s *server) releaseAfterWaiting(ctx context.Context, arrivals <-chan arrival) error {
+	for left := len(arrivals); left > 0 && len(arrivals) > 0; left-- {
+		if err := s.handleAll(ctx, <-arrivals, arrivals); err != nil {
+			return err
+		}
+	}
+	return s.releaseLater(ctx)
 }
 
 func (s *server) poll(ctx context.Context) error {
