@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"rookery/internal/machine"
@@ -168,8 +169,10 @@ func (c *Chip) Err() error { return c.err }
 // Machine returns the copy of a kernel that is furthest on, or nil if none is running: before its
 // first window, and during a take-over. It must only be looked at.
 func (c *Chip) Machine(kernel int) machine.Machine {
-	if m := c.history.kernels[kernel].live; m != nil && !m.closed {
-		return m.Machine
+	for _, m := range slices.Backward(c.history.kernels[kernel].live) {
+		if !m.closed {
+			return m.Machine
+		}
 	}
 	return nil
 }

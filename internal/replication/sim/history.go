@@ -29,7 +29,7 @@ type history struct {
 type shadow struct {
 	id      machine.Peer
 	machine machine.Machine
-	live    *timedMachine
+	live    []*timedMachine // those that have applied the last window, of which any may be a standby
 
 	windows        map[uint64]mark // by index
 	last           uint64
@@ -80,9 +80,10 @@ func (h *history) committed(kernel int, w *replica.Window, inputs []machine.Inpu
 	s := h.kernels[kernel]
 	if w.Index > s.last {
 		h.follow(s, w, inputs)
+		s.live = s.live[:0]
 	}
 	if w.Index == s.last {
-		s.live = m.(*timedMachine)
+		s.live = append(s.live, m.(*timedMachine))
 	}
 	if want := s.windows[w.Index]; got != want {
 		h.failf("kernel %d has two histories: window %d left it at %+v, and its shadow at %+v", kernel, w.Index, got, want)
