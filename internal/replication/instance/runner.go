@@ -51,7 +51,7 @@ func (r *runner) offer() holder {
 // runner is the thread on which an engine does its long work, so that the loop stays free for Raft.
 type runner struct {
 	engine  *replica.Engine
-	began   int64
+	began   int64 // or zero, until it is admitted
 	poller  *rawio.Poller
 	relief  *relief
 	binding *binding
@@ -74,7 +74,7 @@ func (s *server) drive() replica.Effort {
 			s.poller.Park()
 			continue
 		}
-		if !r.engine.Ready() {
+		if r.began == 0 || !r.engine.Ready() {
 			continue
 		}
 		switch r.takeTurn(len(s.runners) > mostOnLoop) {
