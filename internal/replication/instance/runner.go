@@ -62,7 +62,8 @@ type runner struct {
 	holder atomic.Int32
 	// turnEnds is when the loop's present turn with the engine ends, or zero.
 	turnEnds int64
-	turns    int // since the engine last had nothing to do
+	crowded  bool // its keeper has more engines than the loop runs itself
+	turns    int  // since the engine last had nothing to do
 }
 
 // drive works the engines that are the loop's. It returns Reported as soon as one has news for the Node,
@@ -77,7 +78,8 @@ func (s *server) drive() replica.Effort {
 		if r.began == 0 || !r.engine.Ready() {
 			continue
 		}
-		switch r.takeTurn(len(s.runners) > mostOnLoop) {
+		r.crowded = len(s.runners) > mostOnLoop
+		switch r.takeTurn() {
 		case replica.Reported:
 			return replica.Reported
 		case replica.Spent:
@@ -101,10 +103,10 @@ func (r *runner) reclaim() bool {
 	return holder == heldByLoop || holder == offeredToHumbleThread && !r.engine.Humble() && r.holder.CompareAndSwap(holder, heldByLoop)
 }
 
-func (r *runner) takeTurn(busy bool) replica.Effort {
+func (r *runner) takeTurn() replica.Effort {
 	for {
 		t, allowed := now(), replica.Brief
-		if busy || r.engine.Humble() {
+		if r.crowded || r.engine.Humble() {
 			allowed, r.turns = replica.Nothing, mostTurns
 		} else if r.turnEnds == 0 {
 			r.turnEnds = t + r.turnTime()
@@ -144,6 +146,9 @@ func (r *runner) thread(offer holder) chan<- struct{} {
 		tid := make(chan int, 1)
 		r.signals[offer] = make(chan struct{}, 1)
 		go r.run(r.signals[offer], offer, tid)
+		if offer == offeredToThread && r.crowded && r.engine.Hints().Paced {
+			makeNicer(<-tid, pacedNice) // as on its own instance, or the keeper's loop would be one among dozens
+		}
 		if offer == offeredToPromptThread {
 			r.prompt.tid = <-tid
 		}
