@@ -389,8 +389,8 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		if !g.mayVote() || m.kind == pb.MsgTimeoutNow && !g.couldRun() {
 			return
 		}
-		if m.kind == pb.MsgTimeoutNow && g.seat != 0 {
-			g.accuse(outrun)
+		if m.kind == pb.MsgTimeoutNow && m.term == g.term && g.lead == nil {
+			g.standOnRequest()
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if g.lead != nil && m.term == g.lead.term {

@@ -117,6 +117,12 @@ func (g *group) standInstead() {
 	}
 }
 
+// standOnRequest is for a seat that its leader has asked to call an election. If that has no outcome, there is no leader left to probe.
+func (g *group) standOnRequest() {
+	g.accuse(outrun)
+	g.watch.misses, g.watch.due = probeLimit, g.n.now+longestBallot
+}
+
 // turn staggers the seats' elections, by enough that each hears of the one before it. Seats that stand at once split the vote.
 func (g *group) turn() int64 {
 	n := g.n

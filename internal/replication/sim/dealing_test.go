@@ -107,3 +107,32 @@ func TestAfterALossOfPowerOnAllHostsNoKeeperReplays(t *testing.T) {
 		}
 	})
 }
+
+// The own instance is deaf for a moment, at each stage of the dealing in turn. At one of them it misses the votes.
+func TestASeatThatIsAskedToLeadSoonStandsAgain(t *testing.T) {
+	t.Parallel()
+	const kernel, delay, longest = 0, 20 * time.Millisecond, 900 * time.Millisecond
+	eachSeedAtOnce(t, 12, func(t *testing.T, stage uint64) {
+		s := beginWithAllBusy(t, 0, 10, 5)
+		isIn := func(states ...string) func() bool {
+			return func() bool {
+				return slices.ContainsFunc(s.Layout().Seats(kernel), func(id int) bool {
+					return slices.ContainsFunc(s.Status(id).Kernels, func(k replica.KernelStatus) bool { return k.ID == kernel && slices.Contains(states, k.State) })
+				})
+			}
+		}
+		s.each(s.LosePower)
+		s.Delay(delay)
+		s.each(s.Restart)
+		s.must(s.RunUntil(isIn(replica.Replaying, replica.Waiting)))
+		began := s.Now()
+		s.must(s.RunFor(time.Duration(stage%12) * delay))
+		s.Deafen(kernel)
+		s.must(s.RunFor(2 * delay))
+		s.Heal()
+		s.must(s.RunUntil(isIn(replica.Running)))
+		if took := s.Now().Sub(began); took > longest {
+			t.Errorf("the kernel ran %v after its recovery", took)
+		}
+	})
+}
