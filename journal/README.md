@@ -69,6 +69,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [false-take-overs.md](false-take-overs.md): take-overs say why they began, which showed that trunks broke under load.
 - [full-hosts.md](full-hosts.md): what builds and the day wait for on 16 hosts, and the designs that missed its p99.
 - [slow-hosts.md](slow-hosts.md): the other hosts judge a slow network, and a keeper replays before it ousts.
+- [silent-kernels.md](silent-kernels.md): what kernels wait for when machines fail beside the day: a keeper's queue, and one keeper that wins every election.
 - [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.
 - [wrong-clocks.md](wrong-clocks.md): a median of the hosts, leads that decay, and a history of each folder.
 - [monotonic-time.md](monotonic-time.md): two logged times, and a history that follows its folder.
