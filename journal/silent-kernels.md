@@ -22,7 +22,7 @@ Seconds of silence, one run of 09feb632. With no fault, the day gave up to 4.1.
 | one loses power | 3.4 | 4.4 | 24.3 | one keeper won 16 of 26 elections. Its round trips grew by a second each second, while its timers were on time |
 | two are lost and removed | 5.2 | 16.8 | 59.9 | two keepers won 47 of 60 elections |
 
-So the stalls repeat, at a third to a half of their first lengths.
+So the stalls repeat, at a quarter to a half of their first lengths.
 
 **The limit.** A second of each silence is the pulse's own. A closed socket shows at once, and silence after 1.5 s of probes. A kernel of the day has about 1.1 s to replay, and at most 2. A host's 26 kernels go to the four others of its cell, which have about four idle cores each: 1.8 s.
 That makes 3 s for a loss of power, and 4.5 s for a silent host, or 7 s for two of one cell. After a loss of power on all, the hosts' instances have started after 3.5 s, so about 6 s.
@@ -45,8 +45,8 @@ Each line has those above it. A cell is the longest silence of each run.
 From line 5 on the differences are within the noise of these machines. None of the changes touches what is safe: each only chooses who stands, when, or what runs first. So no model has changed.
 
 1. **A keeper's intake had a ceiling.** Each turn of its loop read 64 KiB of a lane, or only the rest of one frame, and ended in a sync. A keeper takes in 20 MB/s of the day. With kernels to run, its turns took tens of milliseconds, and all that it was sent queued in the exchange.
-   A removal adds copies to that. The kernels that it stood in for then made no commit until they had gone home, which looked as if the change of seats had stopped them. Since this change a removal has cost at most 6.5 s.
-2. **Keepers win recoveries** since a leader spares its own disk. To prefer the own instance's log would be unsafe, so the winner catches it up, and asks it to call an election. Keepers ran 224 kernels before, and 0 to 35 after.
+   A removal adds copies to that. The kernels that it stood in for then made no commit until they had gone home, which looked as if the change of seats had stopped them. Since this change a removal has cost about 7 s at most.
+2. **Keepers win recoveries** since a leader spares its own disk. To prefer the own instance's log would be unsafe, so the winner catches it up, and asks it to call an election. Keepers ran 224 kernels before, and up to about 35 after.
 3. **What lets a keeper win one election lets it win all:** it has noticed first, or has the longest logs. Staggering alone cannot mend the latter, so the winner passes the kernel to the first seat that holds its log (`dealing.go`). The most on one keeper fell from 25 to 9 or 12.
 4. **Replays waited for each other** for 6 to 10 s in each 2.5, at the lock under which a process looks for rot after every window.
 5. **Elections split,** since seats stood 3 ms apart and again after 20. With 6, in the simulator: six kernels of a lost host, at 100 ms each way. These are the median of five seeds, and the terms that were used.
