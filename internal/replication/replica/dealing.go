@@ -47,6 +47,9 @@ func (n *Node) standsInFor() (count int) {
 	return count
 }
 
+// hasAsked reports that another seat may be standing. It would lose if the log grew meanwhile, as it does with a change of members.
+func (d *dealing) hasAsked() bool { return d.askAt != 0 }
+
 // step reports whether the search has just ended in vain.
 func (d *dealing) step(t *tracker) (ended bool) {
 	g, n := t.g, t.n

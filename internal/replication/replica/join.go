@@ -173,7 +173,7 @@ func (t *tracker) membersChanged() {
 // admit proposes the next change of members that is called for, if no other is under way.
 func (t *tracker) admit() {
 	g := t.g
-	if g.commit < t.changing || len(g.members.outgoing) > 0 {
+	if g.commit < t.changing || len(g.members.outgoing) > 0 || g.lead != nil && g.lead.dealing.hasAsked() {
 		return
 	}
 	changes := g.changesOfSize()
