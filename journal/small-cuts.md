@@ -2,7 +2,7 @@
 
 ## The problem
 `workday` makes about 3.1 times qemu-user's jobs, and the aim was 3.6. That takes two of the 19 cores that all but the builds' code uses.
-**The aim is missed. The day alone is about 1% cheaper, and beside builds no gain shows.**
+**The aim is missed, and no cut was kept.** The best two made the day alone about 1% cheaper, and beside builds no gain showed.
 
 ## Where the cores go
 [run](experiments/small-cuts/run) times `workday` and samples the host for ten seconds, 13 s into the day. [profile.py](experiments/small-cuts/profile.py) counts each sample once.
@@ -30,11 +30,13 @@ qemu-user made 21,600 jobs an hour in that machine's first run, which puts the q
 
 **The limit** is still a day at 3 µs a change, or 6 cores, which would allow about 6 times. The rows other than generated code, with other programs, add up to 19.
 
-## What was built
+## What was built, and taken out again
+[The patch](experiments/small-cuts/fewer-wake-ups.patch) has both. They gave the builds nothing, and the first needed a looser bound in `TestAHostsFilesDoNotGrowWithPairsOfInstances`.
+
 | | why | switches of context a second, at an eighth of the day |
 |---|---|--:|
 | as it was | | 8,577 |
-| **Go's poller hears of a loop's events only while that parks** ([poller.go](../internal/replication/rawio/poller.go)). It takes one more descriptor | Each event also woke an idle thread of the runtime | 7,076; 6,831 |
+| **Go's poller hears of a loop's events only while that parks**. It takes one more descriptor | Each event also woke an idle thread of the runtime | 7,076; 6,831 |
 | **And the loop parks after its own ordinary system calls,** or makes them raw | Each woke Go's monitor for twenty polls and a signal. Two fifths of those were for a status, a stable note or a change of manners | 5,615, with riders |
 
 Those are single runs of 32 kernels on 7 crowded cores. At full size the two were timed only together:

@@ -50,7 +50,7 @@ func TestAHostsFilesDoNotGrowWithPairsOfInstances(t *testing.T) {
 	_, err := call(c.ctx, c.attach(0, 0), toy.Job{Hops: 2000})
 	c.must(err)
 	// This process is all the hosts, and also has a handle on each instance.
-	if opened, most := openFiles()-before, kernels*4+hosts*hosts*6+hosts*int(replica.Lanes)+20; opened > most {
+	if opened, most := openFiles()-before, kernels*4+hosts*hosts*6+20; opened > most {
 		t.Errorf("the hosts have %d files open, and should need no more than %d", opened, most)
 	}
 }

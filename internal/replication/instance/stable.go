@@ -5,10 +5,7 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"golang.org/x/sys/unix"
-
 	"rookery/internal/replication/hostnet"
-	"rookery/internal/replication/rawio"
 	coded "rookery/internal/replication/wire"
 	"rookery/internal/storage/hostfile"
 )
@@ -62,7 +59,7 @@ func openStableNotes(c hostnet.Chip, id int) *stableNotes {
 func (s *stableNotes) write(kernel int, p coded.Position) {
 	s.note.Position = p
 	s.buf = coded.AppendRecord(s.buf[:0], &s.note)
-	_, _ = rawio.Call(unix.SYS_PWRITE64, int(s.file.Fd()), s.buf, int64(kernel)*stableSlot) // raw, as a log's writes are
+	_, _ = s.file.WriteAt(s.buf, int64(kernel)*stableSlot)
 }
 
 // readStable returns the latest note of each kernel.

@@ -31,11 +31,7 @@ type Poller struct {
 	MailArmed bool
 	MailRead  int64 // when it was last asked
 
-	// porch is the epoll that Go's poller watches. It holds the first, and reports that only while the loop parks. Otherwise
-	// each event would also wake the idle thread of the runtime that waits in that poller.
-	porch  int
-	shown  uint32   // the events that it reports
-	file   *os.File // of the porch
+	file   *os.File
 	conn   syscall.RawConn
 	check  func(uintptr) bool
 	events []unix.EpollEvent
@@ -62,20 +58,19 @@ const (
 
 func NewPoller() (*Poller, error) {
 	p := &Poller{events: make([]unix.EpollEvent, 2*maxEvents), armed: machine.Never, pause: longestRaw}
-	var errs [5]error
-	p.porch, errs[4] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	var errs [4]error
 	p.mail, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.timer, errs[1] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	p.event, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(p.porch, true), control(p.porch, unix.EPOLL_CTL_ADD, p.epoll, 0),
+	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(p.epoll, true),
 		p.Watch(unix.EPOLL_CTL_ADD, p.mail, unix.EPOLLONESHOT),
 		p.Watch(unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN|unix.EPOLLET),
 		p.Watch(unix.EPOLL_CTL_ADD, p.event, unix.EPOLLIN|unix.EPOLLET))
 	if err != nil {
 		return nil, err
 	}
-	p.file = os.NewFile(uintptr(p.porch), "epoll")
+	p.file = os.NewFile(uintptr(p.epoll), "epoll")
 	p.conn, err = p.file.SyscallConn()
 	p.check = func(uintptr) bool {
 		p.count = rawEvents(p.epoll, p.events[:maxEvents], 0)
@@ -84,10 +79,8 @@ func NewPoller() (*Poller, error) {
 	return p, err
 }
 
-func (p *Poller) Watch(op, fd int, events uint32) error { return control(p.epoll, op, fd, events) }
-
-func control(epoll, op, fd int, events uint32) error {
-	return unix.EpollCtl(epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
+func (p *Poller) Watch(op, fd int, events uint32) error {
+	return unix.EpollCtl(p.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
 }
 
 // MoveToMail stops input on a socket from ending a wait that wants no mail.
@@ -97,7 +90,7 @@ func (p *Poller) MoveToMail(fd int) error {
 
 // WatchMail has a socket reported if it has input now, and then whenever more comes.
 func (p *Poller) WatchMail(op, fd int) error {
-	return control(p.mail, op, fd, unix.EPOLLIN|unix.EPOLLET)
+	return unix.EpollCtl(p.mail, op, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)})
 }
 
 // Wait returns the events of sockets, and perhaps others. It may return early.
@@ -139,13 +132,11 @@ func (p *Poller) sleep(deadline int64) {
 		p.Woke = t
 		return
 	case p.Brisk() && t >= p.parkUntil:
-		p.showOnPorch(0)
 		p.arm(min(deadline, t+longestRaw), t)
 		if p.count = rawEvents(p.epoll, p.events[:maxEvents], -1); p.count == 0 {
 			p.Park() // it took a signal, which is how the runtime stops a goroutine
 		}
 	default:
-		p.showOnPorch(unix.EPOLLIN)
 		p.arm(deadline, t)
 		if err := p.conn.Read(p.check); err != nil {
 			panic(err)
@@ -155,19 +146,9 @@ func (p *Poller) sleep(deadline int64) {
 	p.pause, p.Woke = p.pause+(min(t-p.Woke, 2*longestRaw)-p.pause)/16, t
 }
 
-func (p *Poller) showOnPorch(events uint32) {
-	if events != p.shown {
-		if err := control(p.porch, unix.EPOLL_CTL_MOD, p.epoll, events); err != nil {
-			panic(err)
-		}
-		p.shown = events
-	}
-}
-
 func (p *Poller) Brisk() bool { return p.pause < briskPause }
 
-// Park has the loop sleep as Go expects for a while, because another goroutine has work, or it makes an ordinary system call.
-// The monitor then sleeps again at once. It would otherwise poll for 10 ms, and stop the loop with a signal.
+// Park has the loop sleep as Go expects for a while, because another goroutine has work.
 func (p *Poller) Park() { p.parkUntil = Now() + monitorPeriod }
 
 func (p *Poller) arm(deadline, t int64) {
@@ -201,7 +182,6 @@ func (p *Poller) Close() {
 	defer p.mu.Unlock()
 	p.closed = true
 	p.file.Close()
-	unix.Close(p.epoll)
 	unix.Close(p.mail)
 	unix.Close(p.timer)
 	unix.Close(p.event)
