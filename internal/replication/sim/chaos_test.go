@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,7 +21,10 @@ import (
 	"rookery/internal/replication/sim"
 )
 
-var enough = flag.Int64("failures", 5, "after how many failures TestChaos stops")
+var (
+	enough = flag.Int64("failures", 5, "after how many failures TestChaos stops")
+	sought = flag.String("symptom", "", "count only the failures that match this pattern")
+)
 
 // load keeps a few random jobs going on each of its clients, and checks their answers.
 type load struct {
@@ -262,8 +266,9 @@ func inParallel(t *testing.T, usual int, chaos func(seed uint64, logf func(strin
 	first, count := seeds.Span(1, usual)
 	var next, failures atomic.Int64
 	fail := func(err error) {
-		failures.Add(1)
-		t.Error(err)
+		if t.Error(err); regexp.MustCompile("(?s)" + *sought).MatchString(err.Error()) {
+			failures.Add(1)
+		}
 	}
 	var wg sync.WaitGroup
 	// The first seeds are all run, so that what is reported does not depend on which worker starts first.

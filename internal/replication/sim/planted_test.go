@@ -178,7 +178,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			buggy := tests.WithFailpoints(bug.failpoints...).With("GOMAXPROCS", "2")
 			cmd := buggy.Command(t.Context(), "-test.timeout=10m", "-test.run=^"+bug.test+"$")
 			if strings.HasPrefix(bug.test, "TestChaos") {
-				cmd.Args = append(cmd.Args, "-seeds=2000", "-failures=1")
+				cmd.Args = append(cmd.Args, "-seeds=2000", "-failures=1", "-symptom="+bug.symptom) // a bug may have others too
 			}
 			out, err := cmd.CombinedOutput()
 			if err == nil || !regexp.MustCompile("(?s)--- FAIL.*("+bug.symptom+")").Match(out) {
