@@ -55,3 +55,16 @@ With forced moves, `cmake --build`, alone and under a shell, and `make` came bac
 ## The question for real machines
 Four cores cannot run 128 compilers, and a rack's trips are those of its crowded cores. **On 16 real hosts against 4, how many of LLVM's objects are made in a second, and when does the first come, with c3ad71be and with today's code?**
 That needs 16 machines of 8 cores, four of which also make the smaller chip.
+
+## On real machines the first object had another cause
+They were 16 virtual machines of 8 EPYC cores, at least 2 ms apart, with 16 kernels each and default settings. [`join` and `build`](experiments/driver) ran the 1,078 objects at `-j128`, each time on a new chip and a new copy of the tree.
+
+With all of the above, ninja stayed at the gateway and had started its 128 compilers after 4 s. **Yet the first object came after 50 s.** So the guess that ninja's own trips made it late was wrong, at least for a ninja at the gateway.
+The machines were idle, and every compiler stood for 19 s in the open of its source, and for 19 more in that of its first header. Each host's store got one tiny list of files about every second.
+
+The first fetch brings a directory's other files with it. But the other compilers' questions were already on their way, and the server secured each answer again, since the chip may have given up a file that was secured earlier.
+That takes two rounds of all hosts, which wait for the slowest disk for up to a second. Only questions that came in a row shared a round, and opens came between them. On a rack of 4 hosts it had hidden among the waits for cores.
+
+**The rule:** what was secured under the present hold is not secured again, and the messages that have come are handled before a hold is cut. The first object then came after 16.8 s, twice. Unlike the run before, those two began after a `sync` of each machine, which may have helped too.
+
+A shorter wait for late hosts was not tried. A host that is late fetches each file when a kernel first wants it.
