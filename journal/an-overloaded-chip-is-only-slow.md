@@ -67,5 +67,5 @@ The old figures grow with hosts and instances, and the new do not. Caching each 
 
 ## What was left
 - **No bound on take-overs was added.** With the rescuers gone there was no false one, even at 256 kernels on one core. One late keeper cannot win an election alone.
-- **The crowd is the whole machine's runnable threads.** That is too much where the chip fills a part of a busy machine, as in these runs, and it does not show stolen time.
+- **The crowd is the whole machine's runnable threads.** That is too much where the chip fills a part of a busy machine, so a flush [counts no more than the chip's own could be](bugs/lf1-a-paused-keeper-stops-all-output.md). It does not show stolen time.
 - **1,000 kernels on 13 cores were not run again,** nor were the standbys and clients on real machines.

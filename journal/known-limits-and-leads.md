@@ -265,3 +265,11 @@ These were seen or suspected by the models that tested c3ad71be and those fixes:
 - If a follower dies at an upgrade's commit, the leader ignores Ctrl-C until TCP gives up. Carried changes that belong to no job have no owner.
 - A `down` that is suspended while the kernels rest holds them still for up to five minutes.
 - If a leftover's subfolder is moved while the chip is down, the next job in its parent takes 12 s.
+
+## Left by the work for speed in 0.5.0
+These were seen or suspected by the models that made and tested it:
+- With `fault delay` of 0.6 and 1 s, getting past a killed host took 28 and 58 s, where 09feb632 took 20 and 40. That is one run each. At 0.15 s it was faster than before.
+- `outlookForOutside` may pile up blocked threads while reads of the state folder's disk hang.
+- An `O_TMPFILE` can be linked again after the host has removed its name, where Linux gives `ENOENT`.
+- `Drain` has no bound, and the server's `noteRest` still costs the square of the files that have moved.
+- Not tried: a bind mount that races a posted unlink; gleaning while memory is short; dealing to a seat that lacks memory; rot during a replay.

@@ -41,7 +41,8 @@ func (h gateHost) Send(instance int, f *commit.FlushFrame) { h.send(instance, fr
 // Stretch leaves out slow round trips. On one host those have spent a pause in a socket, and would have the next pause hold up all output.
 func (h gateHost) Stretch(timeout int64) int64 { return timeout + 4*h.lag.ofHost(h.now) }
 
-func (h gateHost) Crowding() int64 { return h.crowding() }
+// Crowding counts no more threads than the chip's own could be, a loop and a guest for each kernel. The others may be on other cores.
+func (h gateHost) Crowding() int64 { return min(h.crowding(), waitAmong(2*h.cfg.KernelsPerCore)) }
 
 func (h gateHost) Ends(to []commit.LogEnd) []commit.LogEnd {
 	for _, g := range h.byKernel {

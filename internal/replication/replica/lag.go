@@ -59,12 +59,18 @@ func (l *lag) hasStalled(now int64) bool { return now < l.stalledUntil }
 // crowding is how long another process may wait for a core, which the lag does not show: Linux wakes one
 // that has been asleep on time, while one with a little work to do waits for its turn again and again.
 func (n *Node) crowding() int64 {
-	const usual, turn, lasts = 16, 4 * millisecond, 50 * millisecond
+	const lasts = 50 * millisecond
 	l := &n.lag
 	if n.cfg.Crowd != nil && n.now >= l.crowdDue {
 		l.crowd, l.crowdDue = n.cfg.Crowd(), n.now+lasts
 	}
-	return int64(max(0, l.crowd-usual)) * turn
+	return waitAmong(l.crowd)
+}
+
+// waitAmong is that time, if so many threads want each core.
+func waitAmong(crowd int) int64 {
+	const usual, turn = 16, 4 * millisecond
+	return int64(max(0, crowd-usual)) * turn
 }
 
 // stretch lengthens a timeout by the lag. An answer that needs a commit waits for a core several times.
