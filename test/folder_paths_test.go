@@ -57,6 +57,34 @@ func TestACopyUpOnOverlayfsIsNoEditOfTheHosts(t *testing.T) {
 	}
 }
 
+// chipThatStays is for a script of inMountNamespace, which can then use rk.
+const chipThatStays = `rk() { "${command[0]}" $1 --state chip "${@:2}"; }; trap 'rk down &>/dev/null' EXIT; rk up --kernels 3 --image ` + imageName + ` >/dev/null`
+
+func TestAFileOnOverlayfsStaysOneIfAnotherFolderHasItOpen(t *testing.T) {
+	t.Parallel()
+	const each = `for i in 3 4 5 6; do `
+	expect(t, "what the writer, the reader and the host got", inMountNamespace(t, `mkdir l; mount -t tmpfs none l; mkdir -p l/{lower/in,upper,work}; mkfifo go ready
+		`+each+`echo old >l/lower/in/a$i; ln l/lower/in/{a,b}$i; done
+		mount -t overlay none "a job" -o userxattr,lowerdir=l/lower,upperdir=l/upper,workdir=l/work
+		`+chipThatStays+`
+		rk exec --dir "a job" sh -ec 'exec 3<in/b3 4<in/b4 5<in/b5 6<in/b6; echo; read line; `+each+`echo $(cat <&$i); done' <go >ready &
+		exec 3>go 4<ready; read <&4
+		rk exec --dir "a job/in" sh -ec '`+each+`exec 3>>b$i 4<b$i; echo 1 >&3; sync b$i; ls -l >/dev/null; echo 2 >>b$i; echo 3 >&3; echo $(cat <&4); done' </dev/null
+		echo >&3; cat <&4; wait $!; `+each+`echo $(cat "a job/in/b$i"); done`), strings.Repeat("old 1 2 3\n", 12))
+}
+
+func TestNamesOnOverlayfsAreApartIfAnotherFolderHasMetOne(t *testing.T) {
+	t.Parallel()
+	expect(t, "what the readers got", inMountNamespace(t, `mkdir l; mount -t tmpfs none l; mkdir -p l/{lower/{in,out},upper,work}
+		for i in 1 2 3; do echo old >l/lower/out/a$i; ln l/lower/{out/a,in/b}$i; done
+		mount -t overlay none "a job" -o userxattr,lowerdir=l/lower,upperdir=l/upper,workdir=l/work
+		`+chipThatStays+`
+		rk exec --dir "a job/out" sh -c 'ls -l >/dev/null'
+		rk exec --dir "a job" sh -ec 'exec 3<in/b1; echo new >>in/b1; echo $(cat <&3)
+			exec 3<in/b2 4<out/a2; echo new >>out/a2; echo $(cat <&3), $(cat <&4)
+			exec 3<out/a3 4<in/b3; echo new >>in/b3; echo $(cat <&3), $(cat <&4)'`), "old new\nold, old new\nold, old new\n")
+}
+
 func TestADescriptorOnOverlayfsFollowsTheNameThatWasOpened(t *testing.T) {
 	t.Parallel()
 	// The host makes the changes that are printed, and answers on stdin.

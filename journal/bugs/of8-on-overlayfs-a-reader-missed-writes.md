@@ -21,5 +21,8 @@ Its descriptor of a held file follows the copy as any other does. When that show
 
 **Cost** Two watches that are added and removed, once for each file of an overlay of which jobs meet two names. Nothing elsewhere.
 
-**Left** Names stay one inode if the server has no inotify, or if it has taken over and meets a new name before any that the chip has.
+**A server that meets the second name first** A takeover did not show this, since the new server first lists all that jobs have used. A plain case did: one job has a subdirectory as its folder and meets `a`, and the next has the parent and opens `b`.
+The chip joined the names, and had the file held by `a`. Now the server compares that name with the one it knows, and if they are `Apart` has the `open` start again. The chip then gives the name that is reported an inode of its own, unless the file is open. `TestNamesOnOverlayfsAreApartIfAnotherFolderHasMetOne` shows it.
+
+**Left** Names stay one inode if the server has [no inotify](../../test/open/of8-a-reader-on-overlayfs-misses-a-write). From reading, an `open` cannot start again if a job of another folder has the file open already.
 A file that the host copies up while the folder has no server counts as replaced. A mapping follows the copy, where Linux's does not.

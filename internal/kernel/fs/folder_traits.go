@@ -64,13 +64,15 @@ func (r *askToPart) Serve(t *node.Task) (any, error) {
 	return nil, err
 }
 
-// recogniseAt is recognise for the Stat of a name, which had some entry.
+// recogniseAt is recognise for the Stat of a name, which had some entry. A server may find out only later that names are Apart. They then part, unless a descriptor may have come by either.
 func (g *gateway) recogniseAt(f *folder, had Entry, stat *foldermsg.Stat) node.Name {
 	if stat.Traits&foldermsg.Layered == 0 {
 		return g.recognise(f, stat)
-	} else if file := g.files.Look(had.Inode); file != nil && file.isRegular() && file.seen.ID == stat.ID { // a new server finds out only later that it is Apart
+	}
+	file, apart := g.files.Look(had.Inode), stat.Traits&foldermsg.Apart != 0
+	if file != nil && file.isRegular() && file.seen.ID == stat.ID && !(apart && len(file.names) > 1 && !file.held) {
 		return had.Inode
-	} else if stat.Traits&foldermsg.Apart != 0 {
+	} else if apart {
 		return node.Name{}
 	}
 	return g.recognise(f, stat)
@@ -80,7 +82,11 @@ func (g *gateway) recogniseAt(f *folder, had Entry, stat *foldermsg.Stat) node.N
 func (g *gateway) takeCopiedUp(n *node.Node, f *folder, m foldermsg.CopiedUp) {
 	name := fileOf(m.File)
 	file := g.files.Get(name)
-	if file == nil || file.released || !file.isRegular() || !file.isTheHosts() {
+	if file == nil || file.released || !file.isRegular() || !file.isTheHosts() || m.ByName && len(file.names) != 1 {
+		return
+	}
+	// Another folder's server may have listed the copy first. One file of the host's must not have two inodes that write it.
+	if other := g.inodes.Look(hostKey{f.name.Account, m.ID}); other != nil && len(file.names) == 0 && len(g.files.Look(other.name).names) > 0 {
 		return
 	}
 	g.identify(name, file, m.ID)

@@ -39,6 +39,11 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 			looks = append(looks, look{d, scope{names: []string{name.name}}})
 			openAgain = f.immutable && d.told[name.name].id == s.chipID(f.status) && s.handles.open[target.Handle] == nil
 		}
+		if err == nil && s.mayPart(f.status) && s.isOpening(target) {
+			if others := s.mistakenFor(target); others != nil {
+				looks, openAgain = append(looks, others...), true
+			}
+		}
 		if err == nil {
 			// On NFS a removed file that is open keeps its directory, and any open file keeps its mount.
 			answer.MayLinger = answer.MayLinger && f.mount == s.top.mount && s.systems.of(f.status).local
@@ -71,6 +76,11 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 	}
 	s.sendLater(answer)
 	return nil
+}
+
+// isOpening reports whether the Hold of a file is for an open that has yet to return, and so can start again.
+func (s *server) isOpening(t foldermsg.Target) bool {
+	return !t.Held && s.handles.open[t.Handle] == nil && s.handles.retained[t.Handle] == nil
 }
 
 // flaggedFiles returns a look at each held file that has become immutable, or has ceased to be. Guests may open those again with no Hold.

@@ -68,6 +68,18 @@ func (s *server) isApart(p place) bool {
 	return k.apart
 }
 
+// mistakenFor is for a Layered name by which the chip opens a file. Another server may have told it of that, and the job may have come by
+// a name that only this one has told of. If the two turn out to be Apart, it returns a look at the latter.
+func (s *server) mistakenFor(t foldermsg.Target) []look {
+	p, err := s.locate(t.Path)
+	defer p.close()
+	k := s.kinships[p.found.id]
+	if err != nil || !s.isExpected(t, p.found) || k.decided || s.dirs[k.first.dir] == nil || !s.isApart(p) {
+		return nil
+	}
+	return []look{{s.dirs[k.first.dir], scope{names: []string{k.first.name}}}}
+}
+
 // tellApart reports whether Linux has two inodes for two files, if it can be asked. It has one watch for each.
 func (w *watcher) tellApart(a, b file) (apart, known bool) {
 	if w.file == nil {
@@ -128,6 +140,14 @@ func (s *server) part(ctx context.Context, m foldermsg.Probe) error {
 	return s.answerProbe(ctx, foldermsg.Probed{Question: m.Question, Errno: errnoOf(err)}, copied)
 }
 
+// tellParted is for a name that has another id after copyUp, unless the host has put another file there. The inode must follow before any Listing.
+func (s *server) tellParted(handle foldermsg.Handle, f file, now status) {
+	_, changed := s.ledger.left[handle] // by another name, then
+	if st, err := s.systems.stat(f.fd, ""); err == nil && st.id == now.id && !changed {
+		s.sendLater(foldermsg.CopiedUp{ByName: true, File: handle, ID: now.id, Device: s.shownDevice(now)})
+	}
+}
+
 // copyUp fails with ESTALE unless the path still leads to the same file afterwards. It returns the name if that has a new version.
 func (s *server) copyUp(t foldermsg.Target) (copied event, _ error) {
 	p, err := s.locate(t.Path)
@@ -155,7 +175,10 @@ func (s *server) copyUp(t foldermsg.Target) (copied event, _ error) {
 		return copied, err
 	}
 	now, err := s.systems.stat(p.dir.fd, p.name)
-	if err != nil || now.id != f.id {
+	if err != nil {
+		return copied, unix.ESTALE
+	} else if now.id != f.id {
+		s.tellParted(t.Handle, f, now)
 		return copied, unix.ESTALE
 	} else if s.noteOwnCopyUp(f) {
 		copied = s.nameOf(p)

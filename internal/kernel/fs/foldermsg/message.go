@@ -358,6 +358,8 @@ type Located struct {
 
 // CopiedUp comes unasked, when overlayfs has given a held file another ID, and before any Listing that shows that.
 type CopiedUp struct {
+	// ByName says that a Probe has parted one name of it instead, which another folder's server may hold. That counts if the chip has no other.
+	ByName bool
 	File   Handle
 	ID     FileID
 	Device uint64 // as in a Stat
