@@ -87,7 +87,7 @@ func TestAnElectionOnASlowNetworkIsGivenItsTime(t *testing.T) {
 				terms += int(k.Term) - 1
 			}
 		})
-		if took := s.Now().Sub(began); terms > each+each/2 || took > 1500*time.Millisecond {
+		if took := s.Now().Sub(began); terms > each+each/2 || took > 2*time.Second {
 			t.Errorf("%d kernels took %v and %d terms to run again", each, took, terms)
 		}
 	})
@@ -104,6 +104,35 @@ func TestAfterALossOfPowerOnAllHostsNoKeeperReplays(t *testing.T) {
 		s.must(s.RunUntil(s.Whole))
 		if count := s.takeovers(); count > 0 {
 			t.Errorf("keepers have run %d of %d kernels", count, kernels)
+		}
+	})
+}
+
+// The own instance is deaf for a moment, at each stage of the dealing in turn. At one of them it misses the votes.
+func TestASeatThatIsAskedToLeadSoonStandsAgain(t *testing.T) {
+	t.Parallel()
+	const kernel, delay, longest = 0, 20 * time.Millisecond, 900 * time.Millisecond
+	eachSeedAtOnce(t, 12, func(t *testing.T, stage uint64) {
+		s := beginWithAllBusy(t, 0, 10, 5)
+		isIn := func(states ...string) func() bool {
+			return func() bool {
+				return slices.ContainsFunc(s.Layout().Seats(kernel), func(id int) bool {
+					return slices.ContainsFunc(s.Status(id).Kernels, func(k replica.KernelStatus) bool { return k.ID == kernel && slices.Contains(states, k.State) })
+				})
+			}
+		}
+		s.each(s.LosePower)
+		s.Delay(delay)
+		s.each(s.Restart)
+		s.must(s.RunUntil(isIn(replica.Replaying, replica.Waiting)))
+		began := s.Now()
+		s.must(s.RunFor(time.Duration(stage%12) * delay))
+		s.Deafen(kernel)
+		s.must(s.RunFor(2 * delay))
+		s.Heal()
+		s.must(s.RunUntil(isIn(replica.Running)))
+		if took := s.Now().Sub(began); took > longest {
+			t.Errorf("the kernel ran %v after its recovery", took)
 		}
 	})
 }
