@@ -62,15 +62,16 @@ const chipThatStays = `rk() { "${command[0]}" $1 --state chip "${@:2}"; }; trap 
 
 func TestAFileOnOverlayfsStaysOneIfAnotherFolderHasItOpen(t *testing.T) {
 	t.Parallel()
-	const each = `for i in 3 4 5 6; do `
+	const each = `for i in $(seq 48); do `
 	expect(t, "what the writer, the reader and the host got", inMountNamespace(t, `mkdir l; mount -t tmpfs none l; mkdir -p l/{lower/in,upper,work}; mkfifo go ready
 		`+each+`echo old >l/lower/in/a$i; ln l/lower/in/{a,b}$i; done
 		mount -t overlay none "a job" -o userxattr,lowerdir=l/lower,upperdir=l/upper,workdir=l/work
 		`+chipThatStays+`
-		rk exec --dir "a job" sh -ec 'exec 3<in/b3 4<in/b4 5<in/b5 6<in/b6; echo; read line; `+each+`echo $(cat <&$i); done' <go >ready &
+		rk exec --dir "a job" bash -ec '`+each+`exec {fd}<in/b$i; fds+=" $fd"; done; echo; read; for fd in $fds; do mapfile -tu $fd; echo ${MAPFILE[*]}; done' <go >ready &
 		exec 3>go 4<ready; read <&4
-		rk exec --dir "a job/in" sh -ec '`+each+`exec 3>>b$i 4<b$i; echo 1 >&3; sync b$i; ls -l >/dev/null; echo 2 >>b$i; echo 3 >&3; echo $(cat <&4); done' </dev/null
-		echo >&3; cat <&4; wait $!; `+each+`echo $(cat "a job/in/b$i"); done`), strings.Repeat("old 1 2 3\n", 12))
+		rk exec --dir "a job/in" sh -ec '`+each+`case $((i % 3)) in 1) ln b$i c$i;; 2) mv b$i c$i; mv c$i b$i;; esac
+			exec 3>>b$i 4<b$i; echo 1 >&3; sync b$i; echo 2 >>b$i; echo 3 >&3; echo $(cat <&4); done' </dev/null
+		echo >&3; cat <&4; wait $!; `+each+`echo $(cat "a job/in/b$i"); done`), strings.Repeat("old 1 2 3\n", 3*48))
 }
 
 func TestNamesOnOverlayfsAreApartIfAnotherFolderHasMetOne(t *testing.T) {
