@@ -68,6 +68,18 @@ func (s *server) isApart(p place) bool {
 	return k.apart
 }
 
+// mistakenFor is for a Layered name by which the chip opens a file. Another server may have told it of that, and the job may have come by
+// a name that only this one has told of. If the two turn out to be Apart, it returns a look at the latter.
+func (s *server) mistakenFor(t foldermsg.Target) []look {
+	p, err := s.locate(t.Path)
+	defer p.close()
+	k := s.kinships[p.found.id]
+	if err != nil || !s.isExpected(t, p.found) || k.decided || s.dirs[k.first.dir] == nil || !s.isApart(p) {
+		return nil
+	}
+	return []look{{s.dirs[k.first.dir], scope{names: []string{k.first.name}}}}
+}
+
 // tellApart reports whether Linux has two inodes for two files, if it can be asked. It has one watch for each.
 func (w *watcher) tellApart(a, b file) (apart, known bool) {
 	if w.file == nil {
@@ -122,10 +134,29 @@ func (s *server) followCopy(t foldermsg.Target, left *foldermsg.State) {
 	}
 }
 
+// followName is followCopy for a file that has got a name, and that only another folder's server may hold. It reports whether the inode takes the id of now.
+func (s *server) followName(handle foldermsg.Handle, before, now status) bool {
+	k := s.kinships[before.id]
+	isAlone := k.apart || !k.decided && s.watcher.file != nil
+	if !s.mayPart(before) || !isAlone || s.handles.mayPart[handle] || now.id == before.id || !sameWrites(now.version, before.version) {
+		return false
+	}
+	s.sendLater(foldermsg.CopiedUp{File: handle, ID: now.id, Device: s.shownDevice(now)})
+	return true
+}
+
 // part answers a Probe that Parts. Overlayfs copies a file up under the one name by which it is first changed, or opened for that.
 func (s *server) part(ctx context.Context, m foldermsg.Probe) error {
 	copied, err := s.copyUp(m.File)
 	return s.answerProbe(ctx, foldermsg.Probed{Question: m.Question, Errno: errnoOf(err)}, copied)
+}
+
+// tellParted is for a name that has another id after copyUp, unless the host has put another file there. The inode must follow before any Listing.
+func (s *server) tellParted(handle foldermsg.Handle, f file, now status) {
+	_, changed := s.ledger.left[handle] // by another name, then
+	if st, err := s.systems.stat(f.fd, ""); err == nil && st.id == now.id && !changed {
+		s.sendLater(foldermsg.CopiedUp{ByName: true, File: handle, ID: now.id, Device: s.shownDevice(now)})
+	}
 }
 
 // copyUp fails with ESTALE unless the path still leads to the same file afterwards. It returns the name if that has a new version.
@@ -155,7 +186,10 @@ func (s *server) copyUp(t foldermsg.Target) (copied event, _ error) {
 		return copied, err
 	}
 	now, err := s.systems.stat(p.dir.fd, p.name)
-	if err != nil || now.id != f.id {
+	if err != nil {
+		return copied, unix.ESTALE
+	} else if now.id != f.id {
+		s.tellParted(t.Handle, f, now)
 		return copied, unix.ESTALE
 	} else if s.noteOwnCopyUp(f) {
 		copied = s.nameOf(p)
