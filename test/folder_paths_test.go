@@ -58,7 +58,7 @@ func TestACopyUpOnOverlayfsIsNoEditOfTheHosts(t *testing.T) {
 }
 
 // chipThatStays is for a script of inMountNamespace, which can then use rk.
-const chipThatStays = `rk() { "${command[0]}" $1 --state chip "${@:2}"; }; trap 'rk down &>/dev/null' EXIT; rk up --kernels 3 --image ` + imageName + ` >/dev/null`
+const chipThatStays = `rk() { "${command[0]}" $1 --state chip "${@:2}"; }; trap 'exec 3>&-; rk down &>/dev/null' EXIT; rk up --kernels 3 --image ` + imageName + ` >/dev/null`
 
 func TestAFileOnOverlayfsStaysOneIfAnotherFolderHasItOpen(t *testing.T) {
 	t.Parallel()
