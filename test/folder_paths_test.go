@@ -74,6 +74,18 @@ func TestAFileOnOverlayfsStaysOneIfAnotherFolderHasItOpen(t *testing.T) {
 		echo >&3; cat <&4; wait $!; `+each+`echo $(cat "a job/in/b$i"); done`), strings.Repeat("old 1 2 3\n", 3*48))
 }
 
+func TestAReaderOnOverlayfsGetsNothingThatAnotherFolderWritesToAnotherName(t *testing.T) {
+	t.Parallel()
+	expect(t, "what the writer and the reader got", inMountNamespace(t, `mkdir l; mount -t tmpfs none l; mkdir -p l/{lower/in,upper,work}; mkfifo go ready
+		for i in 1 2 3; do echo old >l/lower/a$i; ln l/lower/{a,in/b}$i; done
+		mount -t overlay none "a job" -o userxattr,lowerdir=l/lower,upperdir=l/upper,workdir=l/work
+		`+chipThatStays+`
+		rk exec --dir "a job" sh -ec 'exec 4<a1 5<a2 6<a3; echo; read x; echo $(cat <&4) $(cat <&5) $(cat <&6) $(cat a1 a2 a3)' <go >ready &
+		exec 3>go 4<ready; read <&4
+		rk exec --dir "a job/in" sh -ec 'mv b1 c1; echo x >>c1; ln b2 c2; echo x >>c2; echo x >>b3; echo $(cat c1 c2 b2 b3)' </dev/null
+		echo >&3; cat <&4; wait $!`), "old x old x old x old x\nold old old old old old\n")
+}
+
 func TestNamesOnOverlayfsAreApartIfAnotherFolderHasMetOne(t *testing.T) {
 	t.Parallel()
 	expect(t, "what the readers got", inMountNamespace(t, `mkdir l; mount -t tmpfs none l; mkdir -p l/{lower/{in,out},upper,work}

@@ -12,3 +12,6 @@ After a `link` or a `rename` of `b`, an `open` could fail with `ESTALE` or `ENOE
 **Test** `TestAFileOnOverlayfsStaysOneIfAnotherFolderHasItOpen`.
 
 **Cost** One `statx` and one small message for each name that parts.
+
+**That fix gave a wrong read,** which a model found by reading it. If the chip had one inode for a name in each folder, a `link` or `rename` of one made it stand for the copy, and a reader of the other name got that one's writes.
+A change of names now says whether the inode has others, and then it does not follow. `TestAReaderOnOverlayfsGetsNothingThatAnotherFolderWritesToAnotherName` shows it.

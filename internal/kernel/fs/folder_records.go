@@ -326,7 +326,8 @@ func (g *gateway) targetAt(f *folder, at hostName, file node.Name) (target folde
 		target.Dir = g.files.Look(at.Dir).seen.ID
 	}
 	if file != (node.Name{}) {
-		target.Handle = handleFor(file)
+		record := g.files.Look(file)
+		target.Handle, target.HasOtherNames = handleFor(file), record != nil && len(record.names) > 1
 	}
 	return target, err
 }

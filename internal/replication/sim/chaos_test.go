@@ -5,9 +5,9 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,8 +22,8 @@ import (
 )
 
 var (
-	enough = flag.Int64("failures", 5, "after how many failures TestChaos stops")
-	sought = flag.String("symptom", "", "count only the failures that match this pattern")
+	enough    = flag.Int64("failures", 5, "after how many failures TestChaos stops")
+	uncounted = flag.String("uncounted", "", "a failure with this text does not count towards those")
 )
 
 // load keeps a few random jobs going on each of its clients, and checks their answers.
@@ -266,7 +266,7 @@ func inParallel(t *testing.T, usual int, chaos func(seed uint64, logf func(strin
 	first, count := seeds.Span(1, usual)
 	var next, failures atomic.Int64
 	fail := func(err error) {
-		if t.Error(err); regexp.MustCompile("(?s)" + *sought).MatchString(err.Error()) {
+		if t.Error(err); *uncounted == "" || !strings.Contains(err.Error(), *uncounted) {
 			failures.Add(1)
 		}
 	}

@@ -87,7 +87,7 @@ func TestAnElectionOnASlowNetworkIsGivenItsTime(t *testing.T) {
 				terms += int(k.Term) - 1
 			}
 		})
-		if took := s.Now().Sub(began); terms > each+each/2 || took > 2*time.Second {
+		if took := s.Now().Sub(began); terms > each+each/2 || took > 1500*time.Millisecond {
 			t.Errorf("%d kernels took %v and %d terms to run again", each, took, terms)
 		}
 	})

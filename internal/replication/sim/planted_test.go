@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -178,7 +179,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			buggy := tests.WithFailpoints(bug.failpoints...).With("GOMAXPROCS", "2")
 			cmd := buggy.Command(t.Context(), "-test.timeout=10m", "-test.run=^"+bug.test+"$")
 			if strings.HasPrefix(bug.test, "TestChaos") {
-				cmd.Args = append(cmd.Args, "-seeds=2000", "-failures=1", "-symptom="+bug.symptom) // a bug may have others too
+				cmd.Args = append(cmd.Args, "-seeds=2000", "-failures=1")
+			}
+			if slices.Contains(bug.failpoints, failpoint.RecoverFromFirstLog) { // it can also keep a kernel from ever running again
+				cmd.Args = append(cmd.Args, "-uncounted=jobs are not answered")
 			}
 			out, err := cmd.CombinedOutput()
 			if err == nil || !regexp.MustCompile("(?s)--- FAIL.*("+bug.symptom+")").Match(out) {

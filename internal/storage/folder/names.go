@@ -137,7 +137,7 @@ func (a *attempt) arrived(t foldermsg.Target, before status, wasTold bool, at pl
 	seen := untouched && (before.isDir() || a.isUnwritten(t, before) || a.inDoubt() && sameWrites(now.version, a.expected(t).Version))
 	if !seen {
 		a.noteOwn(a.nameOf(at), before, false)
-		if err == nil && a.followName(t.Handle, before, now) {
+		if err == nil && a.followName(t, before, now) {
 			return foldermsg.State{ID: now.id}
 		}
 		return foldermsg.State{ID: a.chipID(before)}

@@ -135,13 +135,13 @@ func (s *server) followCopy(t foldermsg.Target, left *foldermsg.State) {
 }
 
 // followName is followCopy for a file that has got a name, and that only another folder's server may hold. It reports whether the inode takes the id of now.
-func (s *server) followName(handle foldermsg.Handle, before, now status) bool {
+func (s *server) followName(t foldermsg.Target, before, now status) bool {
 	k := s.kinships[before.id]
-	isAlone := k.apart || !k.decided && s.watcher.file != nil
-	if !s.mayPart(before) || !isAlone || s.handles.mayPart[handle] || now.id == before.id || !sameWrites(now.version, before.version) {
+	isAlone := !t.HasOtherNames && (k.apart || !k.decided && s.watcher.file != nil)
+	if !s.mayPart(before) || !isAlone || s.handles.mayPart[t.Handle] || now.id == before.id || !sameWrites(now.version, before.version) {
 		return false
 	}
-	s.sendLater(foldermsg.CopiedUp{File: handle, ID: now.id, Device: s.shownDevice(now)})
+	s.sendLater(foldermsg.CopiedUp{File: t.Handle, ID: now.id, Device: s.shownDevice(now)})
 	return true
 }
 

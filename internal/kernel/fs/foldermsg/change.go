@@ -31,6 +31,8 @@ type Target struct {
 	// Fills, in a change of names, says that Dir is read-only, and that the job may change it all the same.
 	// Filled says the same of the file, if that is a directory: a move to another parent changes its "..".
 	Fills, Filled bool
+	// HasOtherNames, in a change of names, says that the chip's inode has more than this one. It then cannot stand for a copy of it.
+	HasOtherNames bool
 	// Handle is 0 if nothing is there.
 	Handle Handle
 	Seen   State
