@@ -26,7 +26,7 @@ One LLVM tree under ninja gained nothing from 4 hosts to 16, and its first objec
 |---|--:|
 | `clone3`, `pipe2`, `close`, and the `read` of the pipe | 0 |
 | `wait4` | 0.01 |
-| the print, which waits for the folder's server | 1 |
+| the print | 1 |
 | the write of the log, which waits for that print | 1 |
 | the object and its depfile | 4 |
 
@@ -59,12 +59,46 @@ That needs 16 machines of 8 cores, four of which also make the smaller chip.
 ## On real machines the first object had another cause
 They were 16 virtual machines of 8 EPYC cores, at least 2 ms apart, with 16 kernels each and default settings. [`join` and `build`](experiments/driver) ran the 1,078 objects at `-j128`, each time on a new chip and a new copy of the tree.
 
-With all of the above, ninja stayed at the gateway and had started its 128 compilers after 4 s. **Yet the first object came after 50 s.** So the guess that ninja's own trips made it late was wrong, at least for a ninja at the gateway.
+With all of the above, ninja stayed at the gateway and had started its 128 compilers after 5 s. **Yet the first object came after 50 s.** So the guess that ninja's own trips made it late was wrong, at least for a ninja at the gateway.
 The machines were idle, and every compiler stood for 19 s in the open of its source, and for 19 more in that of its first header. Each host's store got one tiny list of files about every second.
 
 The first fetch brings a directory's other files with it. But the other compilers' questions were already on their way, and the server secured each answer again, since the chip may have given up a file that was secured earlier.
 That takes two rounds of all hosts, which wait for the slowest disk for up to a second. Only questions that came in a row shared a round, and opens came between them. On a rack of 4 hosts it had hidden among the waits for cores.
 
-**The rule:** what was secured under the present hold is not secured again, and the messages that have come are handled before a hold is cut. The first object then came after 16.8 s, twice. Unlike the run before, those two began after a `sync` of each machine, which may have helped too.
+**The rule:** what was secured under the present hold is not secured again, and the messages that have come are handled before a hold is cut. The first object then came after 15.5 to 16.8 s, in three runs. Unlike the run before, those began after a `sync` of each machine, which may have helped too.
 
 A shorter wait for late hosts was not tried. A host that is late fetches each file when a kernel first wants it.
+
+## 16 hosts against 4
+Today's code is be68f93f, which also has the gateway's pickups, posted unlinks and earlier prints, so the rate is their gain too. The four small chips ran side by side on the same machines, at `-j32`. Each row is one run, and the times are seconds from the command's start. It all took 76 core-hours.
+
+| | the first object | the 250th | half | 90% | the last | objects a second, 50th to 1,000th | cores of 8: user; system; idle; stolen | take-overs |
+|---|--:|--:|--:|--:|--:|--:|---|--:|
+| 16 hosts, c3ad71be, stopped at the 294th | 32 | 219 | | | | 1.85, until then | 1.3; 0.8; 5.1; 0.9 | 18 |
+| 16 hosts, before the last rule, traced, stopped at the 749th | 50 | 128 | | | | 4.2, until then | 3.6; 1.6; 2.2; 0.6 | 16 |
+| **16 hosts, today** | 16.8 | 66 | 126 | 191 | 250 | **5.75** | 4.0; 1.6; 2.0; 0.4 | 0 |
+| **again** | 15.5 | 73 | 140 | 219 | 392 | **4.90** | 3.9; 1.6; 2.1; 0.4 | 12 |
+| 4 hosts, c3ad71be | 4.3 | 122 | 303 | 481 | 507 | 2.07 | 5.3; 1.6; 1.0; 0.1 | 0 |
+| other machines | 10.2 | 151 | 366 | 590 | 632 | 1.70 | 4.9; 1.5; 1.2; 0.4 | 0 |
+| 4 hosts, today | 3.8 | 126 | 308 | 488 | 509 | 2.05 | 5.1; 1.6; 0.8; 0.5 | 3 |
+| other machines | 8.6 | 165 | 408 | 650 | 684 | 1.55 | 5.3; 1.7; 0.7; 0.3 | 32 |
+
+Every object that two runs made was the same in both, and 12 were compared with qemu-user's. No fault was made, and the take-overs' reasons were not kept.
+
+- **By the rate, 16 hosts give 3.0 times what 4 do,** by the means, and 2.4 to 3.7 by single runs. For c3ad71be that is 0.9 again. The limit is 4, or 7.2 objects a second.
+- **By the whole time it is only 1.9,** or 1.3 to 2.7. Both runs ended with `SLPVectorizer.cpp` alone, for 42 and 138 s. It is the 643rd that ninja starts, and in the second run the only busy machine was losing 1.3 cores to other tenants. A running compiler of that size is not moved.
+- **The first object takes 15.5 to 17 s, for an aim of 15.** In a short traced run the first compilers began after 6.6 s, and then waited about 8 s for the first copies of their sources and headers to reach all hosts.
+- Four hosts gain nothing, since their cores were the limit before.
+
+**What stands in the way is still ninja.** A quarter of the cores are idle. In the longer traced run, which made 3.9 objects a second then, ninja hardly ever waited in `ppoll`:
+
+| ms for each object, from 50 to 240 s | |
+|---|--:|
+| the write of its log, which waits until the client has written the line just printed | 101 |
+| the `unlink` of the depfile, which waits for the host | 57 |
+| the print | 49 |
+| the open of its lock, or of a depfile | 17 |
+| the read of a depfile that was not picked up | 11 |
+| `clone3`, the pipe and `wait4` | 2 |
+
+The first three keep promises of order, and each is one or two trips of 50 ms between machines that are full of compilers. For the cores to be the limit they would have to take 140 ms together.
