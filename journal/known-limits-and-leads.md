@@ -269,6 +269,8 @@ These were seen or suspected by the models that tested c3ad71be and those fixes:
 ## Left by the work for speed in 0.5.0
 These were seen or suspected by the models that made and tested it:
 - With `fault delay` of 0.6 and 1 s, getting past a killed host took 28 and 58 s, where 09feb632 took 20 and 40. That is one run each. At 0.15 s it was faster than before.
+- `TestAnElectionOnASlowNetworkIsGivenItsTime` passes with its own seeds. With 40, three take 1.6 to 1.8 s of simulated time, for its 1.5. Before the change the least was 2.6.
+- One LLVM tree on 16 real hosts had 0 to 32 take-overs with no fault made.
 - `outlookForOutside` may pile up blocked threads while reads of the state folder's disk hang.
 - An `O_TMPFILE` can be linked again after the host has removed its name, where Linux gives `ENOENT`.
 - `Drain` has no bound, and the server's `noteRest` still costs the square of the files that have moved.
