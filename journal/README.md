@@ -246,6 +246,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [bursty.md](bursty.md): a second day that the kernel was not tuned for, and what it showed.
 - [testing-folders.md](testing-folders.md): stories that are played on Rookery and on Linux.
+- [speed-of-0.5.md](speed-of-0.5.md): 0.5.0 beside 0.4.0, run by run, and each aim against its reach and its limit.
 - [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.
 - [8f01c16/performance.md](8f01c16/performance.md): every figure of that commit, with its plots.
 - [d59d5dab/performance.md](d59d5dab/performance.md): every figure from then until that commit.

@@ -447,3 +447,30 @@ The day's busiest threads need a round trip between kernels in 14 ms, and there 
 | [scalar floating point](floating-point.md), against native time | 1.1 to 3.9 | 3 |
 
 [The journal](d59d5dab/performance.md) has the other workloads' last figures.
+
+## 0.4.0 beside 0.3.0
+256 kernels with `power`, on 32 virtual cores.
+
+**0.4.0 beside 0.3.0,** in turn on EPYC cores of family 25, as root, with the seeds 51731 to 51733. Other tenants took under 3 core-seconds of a run.
+The multiples are of each round's faster qemu-user: 23,700, 26,400 and 27,500 jobs an hour. The first was slow, and so flatters.
+
+| | 0.3.0, at 6d5399bb | 0.4.0, at ec42a8df | aim |
+|---|---|---|---|
+| **`workday` for 60 s,** thousand jobs an hour, with all of the day made | 52, 59, 64 | **86, 82, 83** | |
+| against qemu-user | 2.2, 2.2, 2.3 | **3.6, 3.1, 3.0** | 6 |
+| p99 of the worst kind of call, ms | 199, 180, 167 | 141, 141, 145 | 50 |
+| longest wait, s | 0.8, 0.8, 0.8 | 0.7, 0.6, 0.6 | |
+| host memory, GiB | 20.1, 20.4, 21.5 | 21.4, 18.1, 18.5 | |
+| **`build`,** thousand jobs an hour | 108, 112, 115 | **131, 137, 150** | |
+| against qemu-user | 4.6, 4.2, 4.2 | **5.5, 5.2, 5.4** | 8 |
+
+A rate of `workday` rests on two to four builds, and an untimed first round gave 56 and 71. With an eighth of the cores stolen, [the day falls behind](the-number.md#where-040-stands).
+
+| once each, on a second such machine | the first version, a453335, which syncs nothing | 0.4.0 | without root |
+|---|---|---|---|
+| `build`, thousand jobs an hour | 147 | 132 | 132 |
+| `workday`: the same; part of the day made; p99 | 21; 83%; 46 s | 70; all; 147 ms | 74; all; 184 ms |
+
+There `survive` struck 60 instances, and all 26 builds were right. A change of `day` cost 8 µs, and `bursty` ended 83% of its calls within 50 ms.
+
+On 3 crowded cores, `tar x` into a folder took 29 times a volume's time, for an aim of 6.
