@@ -57,7 +57,7 @@ The rows on real hosts were not timed with these runs, and are from the entries 
 |---|---|---|---|---|---|
 | ninja against make's time, 8 hosts as processes | 2.5 | 1.4, missed | 1.3 | 1 | [a-drivers-trips.md](a-drivers-trips.md) |
 | the same on one host | 1.24 | 1.08, met | 1.1 | 1 | the same |
-| one LLVM tree, 16 real hosts against 4 | 0.9 | not timed here | 3 | 4 | [a-builds-driver.md](a-builds-driver.md) |
+| one LLVM tree, 16 real hosts against 4 | 0.9 | 3.0 by objects a second, and 1.9 by the whole time. The first object comes after 15.5 to 16.8 s | 3 | 4 | [a-builds-driver.md](a-builds-driver.md) |
 | its first object, s | 54 to 90 | 16.8, missed | 15 | | the same |
 | longest silence on ten hosts, s: one loses power | 86 | 6.8 and 10.1, missed | 5 | 3 | [silent-kernels.md](silent-kernels.md), [an-overloaded-chip-is-only-slow.md](an-overloaded-chip-is-only-slow.md) |
 | two are lost and removed: of two cells; of one | 104 to 148 | 6.1, met; 15 to 18, missed | 10 | 4.5; 7 | the same |
