@@ -275,3 +275,9 @@ These were seen or suspected by the models that made and tested it:
 - An `O_TMPFILE` can be linked again after the host has removed its name, where Linux gives `ENOENT`.
 - `Drain` has no bound, and the server's `noteRest` still costs the square of the files that have moved.
 - Not tried: a bind mount that races a posted unlink; gleaning while memory is short; dealing to a seat that lacks memory; rot during a replay.
+
+## The known limits of 0.4.0
+A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its testers left leads. These have been looked at since.
+
+| id | what | outcome |
+|---|---|---|
