@@ -4,7 +4,8 @@
 // that it gave the connection to. That writes them to a server. The job may end, and the gateway be lost and replaced, at any moment.
 // Channels deliver once and in order, and only what is committed (spec/stable), so the death of a kernel is no step here.
 //
-// Safety: the server gets each byte once and in order, and a clean end only after the last. No more than the window is under way.
+// Safety: the server gets each byte once and in order, and a clean end only after the last. No more than the window is under way,
+// and less than the least window once the kernel has forgotten the connection, since it then counts for nothing.
 // Progress: both ends learn that the connection is over, and if no gateway is lost, the server gets all that a guest wrote and closed.
 package gateway
 
@@ -26,11 +27,16 @@ const (
 	DismissAtExit
 	// CreditOnReceipt gives credit for bytes that the server has yet to take.
 	CreditOnReceipt
+	// CloseAtOnce forgets a connection with a whole window under way.
+	CloseAtOnce
+	// LargeLumps keeps credit back until there is more of it than the least window.
+	LargeLumps
 )
 
 const (
-	length = 4
-	window = 2
+	length = 5
+	window = 3
+	least  = 2
 	// end follows the bytes, which are numbered from 1.
 	end = length + 1
 )
@@ -76,7 +82,8 @@ func (v Variant) next(x *search.Stepper[state]) {
 			x.Emit(search.Step{Format: what}, s.fault())
 		}
 	}
-	step(!from.guestReset && (from.sent == length || from.sent < min(length, from.credited+window)), "the kernel sends", func(s *state) {
+	mayClose := from.sent == length && (length-from.credited < least || v == CloseAtOnce)
+	step(!from.guestReset && (mayClose || from.sent < min(length, from.credited+window)), "the kernel sends", func(s *state) {
 		s.sent++
 		s.toAnchor.push(s.sent)
 	})
@@ -98,7 +105,7 @@ func (v Variant) next(x *search.Stepper[state]) {
 			}
 		}
 	})
-	step(from.credits > 0, "credit comes", func(s *state) { s.credits, s.credited = s.credits-1, s.credited+1 })
+	step(from.credits > least || from.credits == least && v != LargeLumps, "credit comes", func(s *state) { s.credits, s.credited = 0, s.credited+s.credits })
 	step(from.resetComing, "a reset comes", func(s *state) { s.resetComing, s.guestReset = false, true })
 	step(!from.jobEnded && (from.sent == end || from.guestReset), "the job ends", func(s *state) { s.jobEnded = true })
 	idle := from.toGateway[0] == 0 && from.toServer[0] == 0
@@ -106,13 +113,13 @@ func (v Variant) next(x *search.Stepper[state]) {
 		s.dismissed = true
 		v.lose(s)
 	})
+	if x.Steps == 0 && (!from.dismissed || !from.serverEnded && !(from.serverReset && from.lost)) {
+		x.Stuck("an end waits for ever, or bytes are lost with no fault")
+	}
 	step(!from.lost && !from.dismissed, "the gateway is killed", func(s *state) {
 		s.lost = true
 		v.lose(s)
 	})
-	if x.Steps == 0 && (!from.dismissed || !from.serverEnded && !(from.serverReset && from.lost)) {
-		x.Stuck("an end waits for ever, or bytes are lost with no fault")
-	}
 }
 
 func (v Variant) lose(s *state) {
@@ -131,6 +138,8 @@ func (s *state) fault() string {
 		return "a stream that was cut short ends cleanly"
 	case min(s.sent, length)-s.received > window:
 		return "more than the window is under way"
+	case s.sent == end && length-s.received >= least:
+		return "much is under way that no kernel counts"
 	}
 	return ""
 }

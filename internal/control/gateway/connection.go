@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// window is how much of a guest's bytes a connection holds.
+	// window is the most of a guest's bytes that a connection holds. Its uplink uses less while the job's others have many under way.
 	window = 2 << 20
 	// firstBuffer is what an idle connection keeps for reading. A busy one doubles it.
 	firstBuffer = 8 << 10
@@ -193,7 +193,7 @@ func (c *connection) write() error {
 		packets, c.queue = c.queue, nil
 		return len(packets) > 0
 	}) {
-		for _, p := range packets {
+		for i, p := range packets {
 			switch p.Kind {
 			case netmsg.Data:
 				if err := c.writeAll(p.Bytes, p.Urgent); err != nil {
@@ -206,7 +206,7 @@ func (c *connection) write() error {
 			case netmsg.Reset:
 				return nil
 			}
-			if owed += len(p.Bytes); owed >= window/4 {
+			if owed += len(p.Bytes); owed >= window/4 || owed >= netmsg.LeastWindow && i == len(packets)-1 {
 				c.send(netmsg.Packet{Credit: owed})
 				owed = 0
 			}

@@ -98,15 +98,7 @@ func (s *streams) awaitInput() bool {
 
 // isFull reports whether a writer may have to wait for room in the transcript.
 func (s *streams) isFull(n *node.Node) bool {
-	return s.transcript.room(n, message.Stdout) < s.leastRoom()
-}
-
-// leastRoom is the room in the transcript below which a writer may have to wait.
-func (s *streams) leastRoom() int {
-	if s.screen != nil {
-		return caps.MaxTransfer
-	}
-	return abi.PIPE_BUF
+	return s.transcript.room(n, message.Stdout) < abi.PIPE_BUF
 }
 
 func (s *streams) wakeWriters() {
@@ -246,7 +238,7 @@ func (s *streams) awaitClose(t *node.Task) (open bool) {
 func (s *streams) stalled(n *node.Node) bool {
 	full := func(out *output) bool {
 		asking := out.file != nil && out.file.question != nil
-		return out.isOpen() && !out.ended && (asking || s.transcript.room(n, out.which) < s.leastRoom())
+		return out.isOpen() && !out.ended && (asking || s.transcript.room(n, out.which) < abi.PIPE_BUF)
 	}
 	reading := s.stdin.ahead.claim != nil || s.stdin.offset.call != nil || s.file != nil && (s.file.questioning || s.file.question != nil)
 	r := s.transcript.reader
@@ -325,8 +317,8 @@ func (s *screen) Serve(t *node.Task) (any, error) {
 			return nil, node.ErrWait
 		}
 		out.closed = false
-		// One read takes all that a terminal can hold, so it waits for that much room.
-		if !s.ask.Begun() && !out.ended && !out.orphaned && out.room(t, caps.MaxTransfer) < caps.MaxTransfer {
+		// One read takes all that a terminal can hold, which may be more than the room: a small host never has that much.
+		if !s.ask.Begun() && !out.ended && !out.orphaned && out.room(t, abi.PIPE_BUF) < abi.PIPE_BUF {
 			out.activity.Report(t, 0) // which waits even when interrupted
 			return nil, node.ErrWait
 		}

@@ -16,6 +16,8 @@ const (
 	chunkSize = 16 << 10
 	// chunkCost is what a chunk counts for besides its bytes.
 	chunkCost = 128
+	// beyondMost is how many times UnderWay a kernel's transcripts may have together beyond its MostOutput, before it is crowded.
+	beyondMost = 32
 )
 
 var outputStreams = [...]message.Stream{message.Stdout, message.Stderr}
@@ -87,6 +89,7 @@ type reader struct {
 	client   machine.Peer
 	inOrder  bool
 	ungated  bool
+	window   int // the credit that each stream began with
 	cursors  [message.Streams]cursor
 	delivery delivery
 }
@@ -109,11 +112,11 @@ func newTranscript(lasting bool) *transcript {
 
 // open gives the transcript a reader, and returns where that begins. Nothing is sent yet.
 func (tr *transcript) open(n *node.Node, c *client) (from [message.Streams]int64, sums [message.Streams]message.Sum) {
-	tr.reader = &reader{client: c.peer, inOrder: c.request.InOrder, ungated: c.request.Peek}
+	tr.reader = &reader{client: c.peer, inOrder: c.request.InOrder, ungated: c.request.Peek, window: n.Self().UnderWay()}
 	for _, stream := range outputStreams {
 		log := tr.logs[stream]
 		from[stream] = min(max(c.request.Output[stream], log.start), log.end)
-		tr.reader.cursors[stream] = cursor{offset: from[stream], chunk: log.first, credit: n.Self().UnderWay()}
+		tr.reader.cursors[stream] = cursor{offset: from[stream], chunk: log.first, credit: tr.reader.window}
 		sums[stream] = log.sumTo(from[stream])
 	}
 	return from, sums
@@ -147,13 +150,24 @@ func (tr *transcript) room(n *node.Node, stream message.Stream) int {
 		return max(0, tr.reader.cursors[stream].credit)
 	}
 	at := &tr.reader.cursors[stream]
-	return int(max(0, int64(at.credit)-(tr.logs[stream].end-at.offset)))
+	room := int64(at.credit) - (tr.logs[stream].end - at.offset)
+	if tr.isCrowded(n) {
+		room -= int64(tr.reader.window - node.LeastUnderWay)
+	}
+	return int(max(0, room))
 }
 
-// limit is the size that the transcript may grow to. However much the others have, it may have what a client could be owed.
+// isCrowded reports that the kernel's other transcripts have so much that no job may add more than a little.
+func (tr *transcript) isCrowded(n *node.Node) bool {
+	return part.Of(n).output-tr.size > int64(n.Self().MostOutput())+beyondMost*int64(n.Self().UnderWay())
+}
+
+// limit is the size that the transcript may grow to. Unless the kernel is crowded, it may have what a client could be owed.
 func (tr *transcript) limit(n *node.Node) int64 {
 	least := int64(n.Self().UnderWay())
-	if vm.Of(n).DiskIsShort() {
+	if tr.isCrowded(n) {
+		return chunkSize
+	} else if vm.Of(n).DiskIsShort() {
 		return least
 	}
 	others := part.Of(n).output - tr.size

@@ -113,7 +113,7 @@ func (s *sessions) detach(c *link) {
 	if c.located {
 		s.post.bidFarewell(stray{c.Peer, c.token, c.Route.Instance})
 	}
-	s.post.queued -= c.Queued
+	s.post.outbox.count(c, -1)
 	c.located = false
 	delete(s.post.byPeer, c.Peer)
 	delete(s.byToken, c.token)

@@ -73,7 +73,7 @@ func (l *leader) restore(g *ledger) {
 		for _, payload := range line.queue {
 			c.Push(payload)
 		}
-		l.post.queued += c.Queued
+		l.post.outbox.count(c, 1)
 		if c.Peer.IsClient() {
 			l.sessions.anchor(c, line.token, line.epoch)
 			c.silence = line.silence

@@ -34,19 +34,21 @@ type state struct {
 	promised int       // bytes that their gateways may still send
 	routers  []*router // of the jobs that are anchored here
 	served   map[machine.Peer]*router
+	// busyUplinks counts those of each network that have much under way.
+	busyUplinks map[node.Name]int
 }
 
 var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		sockets: map[node.Name]*socket{}, names: map[key][]binding{}, abroad: map[node.Name]bool{},
-		uplinks: map[node.Name]*uplink{}, served: map[machine.Peer]*router{}, guestTraffic: map[cred.NamespaceID]*Traffic{},
+		uplinks: map[node.Name]*uplink{}, busyUplinks: map[node.Name]int{}, served: map[machine.Peer]*router{}, guestTraffic: map[cred.NamespaceID]*Traffic{},
 	}
 })
 
 // Leftovers is zero on a kernel that is home to no socket and no name.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return len(s.sockets) + len(s.names) + len(s.abroad) + s.queued + len(s.uplinks) + s.promised + len(s.routers) + len(s.served) + len(s.guestTraffic)
+	return len(s.sockets) + len(s.names) + len(s.abroad) + s.queued + len(s.uplinks) + len(s.busyUplinks) + s.promised + len(s.routers) + len(s.served) + len(s.guestTraffic)
 }
 
 const socketDevice = 0x8

@@ -26,9 +26,11 @@ type uplink struct {
 	deadline int64
 	// credit is how much it may send, promised how much the gateway may, and received how much that has sent.
 	credit, promised, received int
-	sentEnd                    bool
-	windingUp                  bool // the job has ended
-	over                       bool
+	// underWay is how much it has sent that the gateway has not said it has written.
+	underWay  int
+	sentEnd   bool
+	windingUp bool // the job has ended
+	over      bool
 }
 
 // routeTo returns the index of the rule by which s reaches an address, or -1.
@@ -76,6 +78,7 @@ func (u *uplink) forget(n *node.Node) {
 	delete(state.uplinks, u.name)
 	delete(state.sockets, u.far.name)
 	u.promise(n, -u.promised)
+	u.setUnderWay(n, 0)
 	u.far.inbox.data.Clear(n)
 	u.over = true
 	u.far.activity.Wake()
@@ -116,10 +119,11 @@ func (u *uplink) awaitAnswer(t *node.Task) {
 // pump tells the gateway what the guest has done.
 func (u *uplink) pump(n *node.Node) {
 	out := &u.far.inbox
-	for out.data.Len() > 0 && u.credit > 0 {
-		size, urgent := out.nextRun(min(out.data.Len(), u.credit, netmsg.MostBytes))
+	for out.data.Len() > 0 && u.room(n) > 0 {
+		size, urgent := out.nextRun(min(out.data.Len(), u.room(n), netmsg.MostBytes))
 		data := out.data.Bytes()[:size]
 		u.credit -= len(data)
+		u.setUnderWay(n, u.underWay+len(data))
 		out.consume(n, len(data))
 		u.far.MadeRoom(n)
 		n.Charge(len(data))
@@ -129,7 +133,7 @@ func (u *uplink) pump(n *node.Node) {
 	switch {
 	case u.far.wasReset, u.windingUp && !u.far.gotEnd:
 		u.abort(n, 0)
-	case drained && u.far.gotEnd && (u.far.sentEnd || !u.held(n) || u.windingUp):
+	case u.isFinished(n) && !u.isBusy(): // until then it counts against the others
 		u.breakOff(n, 0)
 		u.send(n, netmsg.Packet{Kind: netmsg.Close})
 	case drained && u.far.gotEnd && !u.sentEnd:
@@ -139,6 +143,37 @@ func (u *uplink) pump(n *node.Node) {
 		if more := u.grant(n); more > 0 {
 			u.send(n, netmsg.Packet{Credit: more})
 		}
+	}
+}
+
+// isFinished reports whether all that is left is for the gateway to write what it has been sent.
+func (u *uplink) isFinished(n *node.Node) bool {
+	return u.far.inbox.data.Len() == 0 && u.far.gotEnd && (u.far.sentEnd || !u.held(n) || u.windingUp)
+}
+
+// isBusy reports whether the gateway is sure to send credit, once it has written what is under way.
+func (u *uplink) isBusy() bool { return u.underWay >= netmsg.LeastWindow }
+
+// room is how much it may send now. Bytes on their way count against nobody's memory, so the busy connections of a network share one window,
+// and the rest waits in the guest's sockets. Those that were busy first keep their larger parts, so the sum grows with the logarithm of their number.
+func (u *uplink) room(n *node.Node) int {
+	sharers := part.Of(n).busyUplinks[u.network]
+	if !u.isBusy() {
+		sharers++
+	}
+	return min(u.credit, max(2*n.Self().UnderWay()/sharers, netmsg.LeastWindow)-u.underWay)
+}
+
+func (u *uplink) setUnderWay(n *node.Node, bytes int) {
+	busy, wasBusy := part.Of(n).busyUplinks, u.isBusy()
+	switch u.underWay = bytes; {
+	case u.isBusy() == wasBusy:
+	case u.isBusy():
+		busy[u.network]++
+	case busy[u.network] == 1:
+		delete(busy, u.network)
+	default:
+		busy[u.network]--
 	}
 }
 
@@ -191,10 +226,12 @@ func (in inbound) Deliver(n *node.Node, _ node.ID) {
 
 func (u *uplink) receive(n *node.Node, p netmsg.Packet) {
 	u.credit += p.Credit
+	u.setUnderWay(n, max(0, u.underWay-p.Credit))
 	switch s := u.near; {
 	case p.Kind == netmsg.Reset:
 		u.breakOff(n, p.Errno)
 		u.forget(n)
+	case p.Kind == netmsg.Data && u.isFinished(n): // a reset would drop bytes that have left the chip
 	case p.Kind == netmsg.Data && (!u.held(n) || s.readShut && s.sentEnd):
 		u.abort(n, 0)
 	case !u.held(n):

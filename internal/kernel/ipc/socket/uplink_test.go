@@ -138,6 +138,17 @@ var scenes = map[string]func(*scene){
 		s.says(firstGateway, netmsg.Packet{Credit: 1})
 		s.hears(firstGateway, netmsg.Data, netmsg.Close)
 	},
+	"an answer does not reset what has left the chip": func(s *scene) {
+		s.establish(netmsg.LeastWindow)
+		s.call(&Send{Bytes: make([]byte, netmsg.LeastWindow)}, nil)
+		s.call(&Shutdown{How: abi.SHUT_RDWR}, nil)
+		CloseNetwork(s.anchor, theJob)
+		s.hears(firstGateway, netmsg.Data, netmsg.End)
+		s.says(firstGateway, netmsg.Packet{Kind: netmsg.Data, Bytes: []byte("x")})
+		s.hears(firstGateway)
+		s.says(firstGateway, netmsg.Packet{Credit: netmsg.LeastWindow})
+		s.hears(firstGateway, netmsg.Close)
+	},
 	"what the job leaves behind is cut off": func(s *scene) {
 		s.establish(1)
 		CloseNetwork(s.anchor, theJob)
@@ -162,5 +173,49 @@ func TestUplinks(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Each socket is closed once it has been written, so that none gets a whole window by waiting for its turn.
+func TestAJobsConnectionsShareOneWindow(t *testing.T) {
+	const connections, each = 200, 128 << 10
+	s := newScene(t, 1)
+	network, underWay, closed, received := routerOf(s.anchor, theJob).rules, map[node.Name]int{}, 0, 0
+	s.socket.Drop(s.home)
+	hear := s.anchor.Send
+	s.anchor.Send = func(to machine.Peer, payload []byte) {
+		hear(to, payload)
+		m, _ := codec.Decode(payload)
+		if p, ok := m.(netmsg.Packet); ok {
+			underWay[p.Connection], received = underWay[p.Connection]+len(p.Bytes), received+len(p.Bytes)
+			if p.Kind == netmsg.Close {
+				closed++
+			}
+		}
+	}
+	for range connections {
+		s.socket, _ = New(s.home, 1, nil, network, abi.AF_INET, abi.SOCK_STREAM|abi.O_NONBLOCK, 0)
+		if len(underWay) == 0 {
+			s.offer(firstGateway)
+		}
+		s.connect(abi.EINPROGRESS)
+		s.says(firstGateway, netmsg.Packet{Kind: netmsg.Opened, Credit: 2 << 20})
+		s.call(&Send{Bytes: make([]byte, each)}, nil)
+		s.socket.Drop(s.home)
+	}
+	if s.drain(); received > connections*each/3 || closed > 0 {
+		t.Fatalf("a gateway that gives no credit has %d bytes, and %d connections no longer count", received, closed)
+	}
+	for before := -1; received > before; s.drain() {
+		before = received
+		for _, s.connection = range sortedNames(underWay) {
+			if owed := underWay[s.connection]; owed >= netmsg.LeastWindow {
+				underWay[s.connection] = 0
+				s.says(firstGateway, netmsg.Packet{Credit: owed})
+			}
+		}
+	}
+	if received != connections*each || closed != connections || Leftovers(s.home) != 0 {
+		t.Errorf("in the end it has %d bytes and %d ends, and the kernel %d things", received, closed, Leftovers(s.home))
 	}
 }

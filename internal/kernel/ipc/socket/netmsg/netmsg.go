@@ -115,6 +115,10 @@ type Packet struct {
 	Errno abi.Errno
 }
 
+// LeastWindow is what a connection may have under way to its gateway, however many others have. A gateway that has written all that
+// it was sent owes less credit than this.
+const LeastWindow = 2 << 10
+
 // MostBytes bounds the Bytes of a packet.
 const MostBytes = 256 << 10
 
