@@ -35,7 +35,18 @@ Multiples are of the faster. Other such machines gave it up to 28,800, so they m
 | 3 | c3ad71be | 73,974 | 3.3 | all | 146 | 20.6 | 123,494 | 5.6 | 167 |
 | 3 | 8fc465c5 | 70,820 | 3.2 | all | 150 | 20.7 | 130,860 | 5.9 | 56 |
 
-**In the runs that made all of the day, the new code made 8% fewer jobs,** by the means of two each, though its cores waited less. The ranges overlap, a rate rests on two or three builds, and the machine's speed drifts. So a loss is neither shown nor ruled out. That needs a quiet machine.
+**In the runs that made all of the day, the new code made 8% fewer jobs,** by the means of two each, though its cores waited less. The ranges overlap, a rate rests on two or three builds, and the machine's speed drifts. So a loss is neither shown nor ruled out. That needed a quiet machine.
+
+A later set had one: 32 EPYC cores, seed 90211, the two commits in turn. All of the day was made in each run.
+
+| pair | c3ad71be: thousand jobs an hour | wait, s | p99, ms | 34875b96: thousand jobs an hour | wait, s | p99, ms |
+|--:|--:|--:|--:|--:|--:|--:|
+| 0 | 51.6 | 64 | 239 | 74.1 | 2.0 | 155 |
+| 1 | 78.7 | 1.0 | 139 | 89.3 | 0.4 | 139 |
+| 2 | 88.9 | 0.4 | 138 | 89.6 | 0.2 | 148 |
+| 3 | 92.8 | 0.3 | 137 | 87.1 | 0.3 | 140 |
+
+No difference shows. qemu-user made 19,900 and 20,800 there, but was timed only as the machine started, so no higher multiple is claimed.
 
 The same runs, in seconds. The archive is the image's `/usr/include`: 3,454 names and 24 MB, read from the volume. Each `tar x` includes 0.05 s for `exec`, and was stopped after 20 s.
 

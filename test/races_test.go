@@ -29,6 +29,21 @@ func TestThreadsOfOneCPUNeedNoFence(t *testing.T) {
 	}
 }
 
+func TestASeededJobGoesOnWhileAnInitWaitsForIt(t *testing.T) {
+	t.Parallel()
+	s := begin(t, rookery(t).Command(within(t, 1), "run", "--chaos", "1", compile(t, crossCompiler, "testdata/lastreaping.c")))
+	expect(t, "the output", s.ends(0), "reaped 2\n")
+	expect(t, "the notes", s.stderr.String(), "")
+}
+
+func TestATracerWaitsByIDForATraceeThatHasEnded(t *testing.T) {
+	t.Parallel()
+	program, chip := compile(t, crossCompiler, "testdata/latetracer.c"), upWith(t, rookery(t), "--kernels", "3")
+	for _, how := range [][]string{{program}, {program, "unshared"}, {"--chaos", "1", program}} {
+		expect(t, strings.Join(how, " "), run(t, on(t, chip, "exec", how...)), "told\n")
+	}
+}
+
 func TestOneSeedGivesOneRun(t *testing.T) {
 	t.Parallel()
 	program, chip := compile(t, crossCompiler, seededSource), upWith(t, rookery(t), "--kernels", "3")

@@ -68,6 +68,26 @@ CASE(lines_are_edited_and_echoed) {
     READS("half");
 }
 
+CASE(end_of_file_is_a_zero_outside_canonical_mode) {
+    struct termios canonical;
+    open_terminal();
+    OK(tcgetattr(slave, &canonical));
+    type("a\004\004b\n\004c");
+    SHOWS("ab\r\nc");
+    clear_flags(ICANON, 1, 0);
+    CHECK_EQ(read(slave, buffer, 5), 5);
+    CHECK(!memcmp(buffer, "a\0\0b\n", 5));
+    OK(tcsetattr(slave, TCSANOW, &canonical));
+    CHECK_EQ(read(slave, buffer, 99), 2);
+    type("d\004e");
+    SHOWS("de");
+    type("\177");
+    SHOWS("\b \b");
+    clear_flags(ICANON, 1, 0);
+    OK(tcsetattr(slave, TCSANOW, &canonical));
+    CHECK_EQ(read(slave, buffer, 99), 1);
+}
+
 CASE(raw_reads_follow_min_and_time) {
     open_terminal();
     clear_flags(ICANON | ECHO, 0, 0);

@@ -2,7 +2,7 @@
 
 **How it showed.** 1,500 detached jobs that each printed 2.5 MiB took a chip of 400 MiB to 2 GB.
 
-**Found by** a model that tested the queue and views at 09feb632.
+**Found by** a model that tested the queue and views before 0.5.0.
 
 **Cause.** Each job could keep what a client may be owed, however much the others had.
 

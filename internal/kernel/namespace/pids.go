@@ -86,13 +86,15 @@ func (table *pidTable) inUse(place int) bool {
 	return known && at == place
 }
 
-// pidOf returns Nobody for a number that is not in use.
-func (table *pidTable) pidOf(number int32) int32 {
+// pidOf returns Nobody for a number that is not in use. Without onlyInUse, that is the pid which last had it, unless that has another by now.
+func (table *pidTable) pidOf(number int32, onlyInUse bool) int32 {
 	place := 0
 	if number != InitNumber {
 		place = int(number - InitNumber - table.skipped)
 	}
-	if !table.inUse(place) || table.numberAt(place) != number {
+	if place < 0 || place >= len(table.pids) || table.numberAt(place) != number {
+		return Nobody
+	} else if _, bound := table.places[table.pids[place]]; !table.inUse(place) && (onlyInUse || bound) {
 		return Nobody
 	}
 	return table.pids[place]

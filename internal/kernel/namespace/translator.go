@@ -25,6 +25,7 @@ type direction uint8
 
 const (
 	toPID direction = iota
+	toLastPID
 	toNumber
 	toNumberInUse
 )
@@ -32,6 +33,11 @@ const (
 // Take replaces numbers by pids, or by Nobody.
 func (tr *Translator) Take(t *node.Task, in ID, ids ...*int32) error {
 	return tr.replace(t, in, toPID, ids)
+}
+
+// TakeLast is Take for a wait. A tracer may have a report of a thread that has given its number back.
+func (tr *Translator) TakeLast(t *node.Task, in ID, ids ...*int32) error {
+	return tr.replace(t, in, toLastPID, ids)
 }
 
 // Show replaces pids by numbers, or by 0 if they are outside the namespace.
@@ -101,8 +107,8 @@ func (q translate) Serve(t *node.Task) (any, error) {
 		switch id *= sign; {
 		case id <= 0: // the least of all has no negative, and names nothing anywhere
 			answer[i] = id
-		case q.To == toPID:
-			answer[i] = sign * table.pidOf(id)
+		case q.To == toPID || q.To == toLastPID:
+			answer[i] = sign * table.pidOf(id, q.To == toPID)
 		default:
 			answer[i] = sign * table.numberOf(t.Node, id, q.To == toNumberInUse)
 		}

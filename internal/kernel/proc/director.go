@@ -40,7 +40,8 @@ type director struct {
 	cast   []*Thread // in the order of their births
 	births uint32
 	// endings counts the threads that are gone, but whose process may yet have to close its files and tell its parent.
-	endings int
+	// So many of them have been waited for in vain.
+	endings, overdueEndings int
 
 	// lead has the turn if performing is set, and otherwise had the last, which ended so.
 	lead       *Thread
@@ -242,7 +243,7 @@ func (d *director) disturb(format string, args ...any) {
 func (d *director) hasSettled() bool {
 	n := d.table.node
 	waits := node.AwaitsEvent
-	if d.endings > 0 {
+	if d.endings > d.overdueEndings {
 		waits = node.AwaitsClient
 	}
 	var asking bool
@@ -293,7 +294,8 @@ func (d *director) outwait(what node.Awaited) bool {
 		d.reminder.set(n, d.stalled+patience)
 		return false
 	}
-	if d.idleInput = d.idleInput || what == node.AwaitsInput; d.endings > 0 {
+	if d.idleInput = d.idleInput || what == node.AwaitsInput; d.endings > d.overdueEndings {
+		d.overdueEndings = d.endings
 		d.disturb("a process took more than %d s to end", workPatience/node.Second)
 	}
 	for _, t := range d.cast {

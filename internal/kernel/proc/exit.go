@@ -155,13 +155,16 @@ type threadEnded struct {
 	groups   node.Round
 	lastNews node.Ask
 	reaping  *lastReaping // if it is an init
+	// countedOut says that its director no longer waits for it.
+	countedOut bool
 }
 
 func (r *threadEnded) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
 	answer, err := r.serve(t, p)
-	if p.director != nil && err != node.ErrWait {
-		p.director.endings--
+	if p.director != nil && !r.countedOut && (err != node.ErrWait || r.reaping != nil && r.reaping.emptying.Begun()) {
+		r.countedOut = true
+		p.director.countOutEnding()
 	}
 	return answer, err
 }

@@ -61,7 +61,12 @@ func (t *Thread) TakePIDs(ids ...*PID) error {
 	return t.translate(ids, Numbers{t.Process.PID, t.TID}, t.numbers, (*namespace.Translator).Take)
 }
 
-// ShowPIDs is the reverse.
+// TakeAwaitedPIDs is TakePIDs for a wait, as Translator.TakeLast is.
+func (t *Thread) TakeAwaitedPIDs(ids ...*PID) error {
+	return t.translate(ids, Numbers{t.Process.PID, t.TID}, t.numbers, (*namespace.Translator).TakeLast)
+}
+
+// ShowPIDs is the reverse of TakePIDs.
 func (t *Thread) ShowPIDs(ids ...*PID) error {
 	if t.Credentials.PIDs() == nil {
 		return nil

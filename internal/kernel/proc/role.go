@@ -59,6 +59,12 @@ func (d *director) dismiss(t *Thread) {
 	d.cast, d.endings, d.restBegan = remove(d.cast, t), d.endings+1, 0
 }
 
+// countOutEnding is for one that is over, or that waits for a guest and so is asleep.
+func (d *director) countOutEnding() {
+	d.endings--
+	d.overdueEndings = min(d.overdueEndings, d.endings)
+}
+
 func (r *Role) cue() {
 	r.ready, r.cued = false, true
 	r.cues.WakeAll()

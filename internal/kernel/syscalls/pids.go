@@ -45,7 +45,10 @@ func (c *Call) takePIDs() error {
 	}
 	var ids [2]proc.PID
 	var clockOwner proc.PID
+	take := c.Thread.TakePIDs
 	switch abi.SyscallNames[c.Number] {
+	case "wait4", "waitid":
+		take = c.Thread.TakeAwaitedPIDs
 	case "clock_gettime", "clock_getres", "clock_nanosleep", "timer_create":
 		clockOwner = ownerOfClock(c.Int(0))
 	}
@@ -53,7 +56,7 @@ func (c *Call) takePIDs() error {
 	for i, place := range places {
 		ids[i] = proc.PID(c.Int(place))
 	}
-	if err := c.Thread.TakePIDs(&ids[0], &ids[1], &clockOwner); err != nil {
+	if err := take(&ids[0], &ids[1], &clockOwner); err != nil {
 		return err
 	}
 	for i, place := range places {

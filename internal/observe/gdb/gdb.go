@@ -9,6 +9,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/job/message"
@@ -55,9 +56,14 @@ func Serve(conn io.ReadWriter, target Target) {
 	packets, done := make(chan string), make(chan struct{})
 	defer close(done)
 	go readPackets(conn, packets, done)
+	var unreceived bool // gdb has yet to say that it has the last packet
+	send := func(packet string) {
+		unreceived = true
+		writePacket(conn, packet)
+	}
 	tell := func(stop string) {
 		if stop != "" {
-			writePacket(conn, stop)
+			send(stop)
 		}
 	}
 	var requests <-chan string // nothing is read until the process is there
@@ -80,6 +86,9 @@ func Serve(conn io.ReadWriter, target Target) {
 			} else if requests == nil || s.processes[s.first] != nil {
 				tell(s.end(s.first, exit.Code, exit.Signal))
 			}
+			if unreceived {
+				awaitReceipt(packets)
+			}
 			return
 		case packet, open := <-requests:
 			switch verb, rest, _ := strings.Cut(packet, ";"); {
@@ -89,6 +98,8 @@ func Serve(conn io.ReadWriter, target Target) {
 			case packet == "k":
 				s.dropAll(debug.Kill)
 				return
+			case packet == received:
+				unreceived = false
 			case packet == interrupt:
 				s.interrupt()
 			case verb == "vCont":
@@ -97,9 +108,17 @@ func Serve(conn io.ReadWriter, target Target) {
 				s.drop(cmp.Or(int32(number(rest)), s.pid), map[string]debug.Op{"D": debug.Detach, "vKill": debug.Kill}[verb])
 				tell("OK")
 			default:
-				writePacket(conn, s.answer(packet))
+				send(s.answer(packet))
 			}
 		}
+	}
+}
+
+// awaitReceipt gives gdb a moment to acknowledge the last packet. It does that before it acts on one, and gives up if a unix socket is closed by then.
+func awaitReceipt(packets <-chan string) {
+	select {
+	case <-packets:
+	case <-time.After(5 * time.Second):
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 // interrupt stands for the byte that gdb sends, outside any packet, for Ctrl-C.
 const interrupt = "\x03"
 
+// received is what either side says of each packet.
+const received = "+"
+
 // longestPacket is what gdb is told that it may send.
 const longestPacket = 0x4000
 
@@ -33,8 +36,8 @@ func readPackets(conn io.ReadWriter, packets chan<- string, done <-chan struct{}
 			if _, err := r.Discard(2); err != nil {
 				return
 			}
-			io.WriteString(conn, "+")
-		} else if packet != interrupt {
+			io.WriteString(conn, received)
+		} else if packet != interrupt && packet != received {
 			continue
 		}
 		select {

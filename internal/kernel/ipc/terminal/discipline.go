@@ -2,6 +2,7 @@ package terminal
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -130,6 +131,7 @@ func (tty *terminal) take(n *node.Node, key byte) {
 		tty.endLine(n)
 	case tty.is(key, abi.VEOF):
 		tty.endLine(n)
+		tty.lines[len(tty.lines)-1].byEOF = true
 	case tty.is(key, abi.VEOL) || extended && tty.is(key, abi.VEOL2):
 		tty.editing = append(tty.editing, tty.marked(key)...)
 		tty.echo(n, key)
@@ -158,9 +160,16 @@ func (tty *terminal) add(n *node.Node, key byte) {
 	tty.echo(n, key)
 }
 
+// A line is what one read takes in canonical mode. An empty one is the end of the file.
+type line struct {
+	length int
+	// byEOF says that VEOF has ended it. Linux keeps that key as a zero byte, which only canonical mode hides.
+	byEOF bool
+}
+
 func (tty *terminal) endLine(n *node.Node) {
 	tty.input.Put(n, tty.editing)
-	tty.lines, tty.editing = append(tty.lines, len(tty.editing)), nil
+	tty.lines, tty.editing = append(tty.lines, line{length: len(tty.editing)}), nil
 }
 
 // continues reports whether a byte is a later one of its character.
@@ -374,11 +383,20 @@ func (tty *terminal) flushInput(n *node.Node) {
 // setModes keeps what has been typed across a change to or from canonical mode.
 func (tty *terminal) setModes(n *node.Node, modes abi.Termios) {
 	if (tty.modes.Local^modes.Local)&abi.ICANON != 0 {
-		tty.input.Put(n, tty.editing)
-		tty.lines, tty.editing, tty.literal, tty.erasing = nil, nil, false, false
-		if modes.Local&abi.ICANON != 0 && tty.input.Len() > 0 {
-			tty.lines = []int{tty.input.Len()}
+		var typed []byte
+		for _, l := range tty.lines {
+			if typed = append(typed, tty.input.Take(n, l.length)...); l.byEOF {
+				typed = append(typed, 0)
+			}
 		}
+		typed = slices.Concat(typed, tty.input.Take(n, tty.input.Len()), tty.editing)
+		tty.lines, tty.editing, tty.literal, tty.erasing = nil, nil, false, false
+		if modes.Local&abi.ICANON != 0 && len(typed) > 0 {
+			var byEOF bool
+			typed, byEOF = bytes.CutSuffix(typed, []byte{0})
+			tty.lines = []line{{len(typed), byEOF}}
+		}
+		tty.input.Put(n, typed)
 	}
 	if tty.incoming(abi.IXON) && modes.Input&abi.IXON == 0 {
 		tty.setStopped(n, false)

@@ -123,8 +123,8 @@ func (s *slave) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		if len(tty.lines) == 0 {
 			return nil, tty.activity.Wait(t, c.Nonblocking())
 		}
-		size = min(size, tty.lines[0])
-		if tty.lines[0] -= size; tty.lines[0] == 0 {
+		size = min(size, tty.lines[0].length)
+		if tty.lines[0].length -= size; tty.lines[0].length == 0 {
 			tty.lines = tty.lines[1:]
 		}
 	} else if err := tty.awaitRaw(t, p, size, c.Nonblocking()); err != nil {
@@ -144,7 +144,7 @@ func (in typed) MadeRoom(*node.Node)     {}
 
 func (in typed) Rewind(n *node.Node, data []byte) {
 	if in.tty.input.PutFirst(n, data); in.tty.local(abi.ICANON) {
-		in.tty.lines = slices.Insert(in.tty.lines, 0, len(data))
+		in.tty.lines = slices.Insert(in.tty.lines, 0, line{length: len(data)})
 	}
 	in.tty.activity.Arrived()
 }

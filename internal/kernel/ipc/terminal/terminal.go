@@ -75,7 +75,7 @@ type terminal struct {
 	leaderless int32
 
 	input   ipc.Buffer // ready to be read
-	lines   []int      // in canonical mode, the lengths into which input is cut. An empty line is the end of the file
+	lines   []line     // into which input is cut, in canonical mode
 	editing []byte     // the line that is being typed
 	literal bool       // the next key has no special meaning
 	erasing bool       // erased keys are being shown, for ECHOPRT
