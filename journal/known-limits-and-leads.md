@@ -281,3 +281,7 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 
 | id | what | outcome |
 |---|---|---|
+| N33 | A blind replay drops an append that equals the host's, with status 0 | Fixed: the status is 125 ([bj1](bugs/bj1-blind-replay-drops-an-equal-append.md)) |
+| N12 | A carried job that two chips collect makes its changes twice | Fixed on one machine, within 30 days ([bf4](bugs/bf4-restored-job-is-collected-twice.md)) |
+| N13 | An append twice, or a lost `fchmod`, after an upgrade from 0.2.0 | Not tried: the archive lacks the term and the held files, which 0.2.0 never kept |
+| N36 | A widening undoes the host's `chmod`, with status 0 | The status is now 125. The `chmod` is still undone ([bk6](bugs/bk6-widening-undoes-the-hosts-chmod.md)) |

@@ -20,3 +20,7 @@
 What an upgrade has carried, or an archive of 0.3.0 holds, can still be collected on two chips. docs/upgrades.md says so.
 
 **Test** `TestAnExportRefusesWhileAFolderLacksChanges`.
+
+**Second fix** The host keeps a note for each carried journal, of how far any replay may have got (`HeirsReach`). A later replay, of any chip, takes those changes to be in doubt, and not to be made. So it looks at the folder, and makes what is missing, which is what bw1 and bw2 had needed.
+Equal bytes that may be the host's give 125 ([bj1](bj1-blind-replay-drops-an-equal-append.md)). The test is `TestACarriedAppendIsMadeOnceByTwoChips`. It costs one synced file for each 4,096 carried changes.
+The note is swept after 30 days, and another machine does not have it.

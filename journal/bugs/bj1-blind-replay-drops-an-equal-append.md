@@ -1,4 +1,4 @@
-# bj1: a blind replay took the host's equal bytes for the job's append, in silence (partly open)
+# bj1: a blind replay took the host's equal bytes for the job's append, in silence
 
 **How it showed.** As [bi1](bi1-carried-append-is-dropped.md), if the folder's server was paused until an `upgrade`, or if the job was collected in a copy of its folder. By reading, also on another machine, or after a reboot.
 
@@ -22,4 +22,14 @@
 
 **Tried and undone.** To use a carried job's old ledger in a copy of the folder too, on the guess that a change which it shows as never begun is in no copy. That mended the reproducer's case. But an earlier replay may have made the change, under another ledger, and it was then made twice, in silence: [bw4](bw4-old-ledger-doubles-an-append-in-a-copy.md).
 
-**Left.** In the second case the append is still missing, and the status is the job's: `test/open/bj1-blind-replay-drops-an-equal-append`. By reading, a server of 0.2.0, or one within a command that ends while another job appends, still removes its ledger as in the first, which leads to the second.
+**Second fix.** An append that is only presumed to have been made now ends the job with 125 (`checkPresumed`). The first try at that failed plain losses of power because it used too little evidence.
+A later change of names on the disk, and a Result in the ledger of the earlier boot, each show that the append was made, as the chip's having heard of it does.
+An append that was made can still have gone with the power and been repeated by the host. That gives 125 too, if the host has written the file since and it ends with the job's bytes.
+
+**Its tests.** `TestACarriedAppendThatMayBeMissingFailsItsJob`, `TestALedgerFromBeforeARebootShowsWhoseAnAppendIs` and `TestAReplayFailsForALostAppendThatTheHostHasRepeated`. `TestAReplayFailsForEqualBytesThatMayBeTheHosts` wants a problem wherever the test that it replaces wanted a note.
+
+**Its cost.** A sound job gets 125 in a copy that has kept no times, or if the host has only touched its log between a loss of power and the replay.
+
+**Not chosen.** To have `upgrade` wait for absent folders, as `export` does. The manual promises that it carries their changes, and the replay would stay for reboots and old archives.
+
+**Left, by reading.** After a loss of power, the host may append the very bytes that the disk has lost, at their place, and then more. That looks like any log that both have appended to, and is taken for one.

@@ -57,3 +57,7 @@ A set-gid directory of a group that the user is not in is still refused with `EA
 
 The independent tester found that the second descriptor halved the files that a job could have open. It now gives way to an open: `TestAServerThatIsBoundByModesHoldsAsManyFiles`.
 With every server forced to be Bound, `test/folder_*_test.go` passed, but for two tests of disk use that were not run.
+
+## The status
+A widening that has met a change of the host's now ends the job with 125, like any other change that may have replaced one of the host's. The two tests that wanted the note want the same words as a problem.
+To refuse for directories had been tried (above), and failed every `tar x` of a read-only tree in a container.

@@ -28,6 +28,9 @@ type replay struct {
 	toServer chan any
 	// record leads to the kernel that keeps the progress.
 	record link
+	// config has the host's ledgers, and forebear is the journal that the changes are from, or 0.
+	config   folder.Config
+	forebear uint64
 
 	last    uint64 // the number of the last change that was added
 	inDoubt uint64 // changes up to this one may have been made before
@@ -55,13 +58,19 @@ func beginReplay(ctx context.Context, c *chip.Chip, limits folder.Limits, top *o
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{toServer: make(chan any, 16), synced: make(chan struct{}, 1), record: record, last: journal.Done}
+	config, dialled := c.FolderConfig(), false
+	reach, err := config.HeirsReach(journal.Id)
+	if err != nil {
+		record.Close()
+		return nil, err
+	}
+	r := &replay{toServer: make(chan any, 16), synced: make(chan struct{}, 1), record: record, config: config, forebear: journal.Id, last: journal.Done}
 	first := &archive.Progress{Ledger: rand.Uint64(), Term: 1} // the old chip's server counts, so this one searches for the files that it held
 	r.unanswered, r.progress = map[uint64][2]foldermsg.Target{}, liveProgress(cmp.Or(kept, carried, first))
 	r.serving, r.stop = context.WithCancelCause(ctx)
 	r.progress.Term++
-	r.progress.Synced, r.progress.Sent = max(r.progress.Synced, journal.Done), max(r.progress.Sent, journal.MaybeDone, journal.Done)
-	if err := r.saveLocked(); err != nil {
+	r.progress.Synced, r.progress.Sent = max(r.progress.Synced, journal.Done), max(r.progress.Sent, journal.MaybeDone, journal.Done, reach)
+	if err := r.announceLocked(); err != nil {
 		r.close()
 		return nil, err
 	}
@@ -70,9 +79,8 @@ func beginReplay(ctx context.Context, c *chip.Chip, limits folder.Limits, top *o
 	serving := foldermsg.Serving{Journal: p.Journal, Term: p.Term, Synced: p.Synced, Sent: p.Sent, Date: time.Now().UnixNano()}
 	r.toServer <- serving
 
-	config, dialled := c.FolderConfig(), false
 	from := folder.Forebear{Journal: journal.Id, LastTerm: journal.Term, MadeIn: liveID(journal.Top)}
-	if kept != nil || carried != nil { // an earlier replay has come after all of that journal's servers
+	if kept != nil || carried != nil || reach != 0 { // an earlier replay has come after all of that journal's servers
 		from.LastTerm = math.MaxUint64
 	}
 	if err := config.InheritLedger(serving, from, top); err != nil {
@@ -99,6 +107,14 @@ func beginReplay(ctx context.Context, c *chip.Chip, limits folder.Limits, top *o
 
 func (r *replay) saveLocked() error { return saveProgress(r.serving, r.record, r.progress.archived()) }
 
+// announceLocked tells the chip and the host how far changes may be sent.
+func (r *replay) announceLocked() error {
+	if err := r.config.RaiseHeirsReach(r.forebear, r.progress.Sent); err != nil {
+		return err
+	}
+	return r.saveLocked()
+}
+
 // add queues the next change. If that fails, failure says why.
 func (r *replay) add(c foldermsg.Change) {
 	r.last++
@@ -110,7 +126,7 @@ func (r *replay) add(c foldermsg.Change) {
 	}
 	if c.Number > r.progress.Sent {
 		r.progress.Sent = c.Number + sentStride
-		if err := r.saveLocked(); err != nil {
+		if err := r.announceLocked(); err != nil {
 			r.stop(err)
 		}
 	}

@@ -115,7 +115,7 @@ func removeAbandonedLedgers(dir string) {
 		if err != nil || time.Since(info.ModTime()) <= abandoned {
 			continue
 		}
-		if strings.HasPrefix(e.Name(), recordPrefix) || e.Type() == os.ModeSocket {
+		if strings.HasPrefix(e.Name(), recordPrefix) || strings.HasSuffix(e.Name(), folder.ReachSuffix) || e.Type() == os.ModeSocket {
 			os.Remove(filepath.Join(dir, e.Name()))
 		} else if isLog {
 			os.Remove(stem + ".witness") // a link that a server has left by dying in an unlink or a link

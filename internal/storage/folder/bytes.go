@@ -121,7 +121,7 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 		own = own || asLeft
 		if own && a.Op == foldermsg.Append && a.Offset != f.size() {
 			if differs, _ := differsFromData(f, a.Change, f.size()); !differs { // a file that cannot be read is named too
-				a.notePresumed()
+				a.checkPresumed()
 			}
 			a.Op = foldermsg.Write
 		} else if !own && err == nil && a.Op == foldermsg.Append {
@@ -413,10 +413,10 @@ func (a *attempt) resumeAppend(f file, from int64) (int, error) {
 		return 0, err
 	}
 	isWhole := done == len(a.Data) || a.Data[done-1] == '\n' // as a program would have written it
-	if a.earlier != nil && isWhole && f.version.Mtime != a.clock.toHost(a.Mtime) {
+	if a.earlier != nil && !a.blind && isWhole && f.version.Mtime != a.clock.toHost(a.Mtime) {
 		a.reportUndecided(a.File.Path, "appended to")
 	} else {
-		a.notePresumed()
+		a.checkPresumed()
 	}
 	if a.blind { // they may be only in Linux's cache, which does not write again what the disk has refused
 		err = writeBytes(f, foldermsg.Change{Op: foldermsg.Write, Offset: at, Data: a.Data[:done]})

@@ -51,6 +51,8 @@ type ledgerHead struct {
 	Synced uint64
 	// BlindThrough is the last change that may have been made although the ledger has no record of it.
 	BlindThrough uint64
+	// OnceMade is the last change that had a Result before a loss of power, which may have undone it.
+	OnceMade uint64 `json:",omitempty"`
 	// Narrow is zero unless its change has been begun, and has no Result.
 	Narrow narrowMode `json:",omitzero"`
 }
@@ -188,6 +190,9 @@ func (l *ledger) takeOver(m foldermsg.Serving) error {
 		l.Narrow = narrowMode{}
 	}
 	l.Boot, l.Term, l.Synced = self().boot, m.Term, min(l.Synced, m.Sent)
+	if l.OnceMade > m.Sent { // those were another history's
+		l.OnceMade = 0
+	}
 	if st, err := statAt(int(l.termFile.Fd()), ""); err == nil {
 		l.mount = st.mount
 	}
@@ -203,7 +208,12 @@ func (l *ledger) takeOver(m foldermsg.Serving) error {
 
 // distrust forgets the changes that have not been synced.
 func (l *ledger) distrust() {
-	maps.DeleteFunc(l.results, func(number uint64, _ foldermsg.Result) bool { return number > l.Synced })
+	for number := range l.results {
+		if number > l.Synced {
+			l.OnceMade = max(l.OnceMade, number)
+			delete(l.results, number)
+		}
+	}
 	l.intent, l.Narrow = nil, narrowMode{}
 }
 

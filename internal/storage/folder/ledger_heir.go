@@ -2,8 +2,11 @@ package folder
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"math"
 	"os"
+	"strconv"
 
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
@@ -18,6 +21,50 @@ type Forebear struct {
 	// LastTerm is that of the last server which may have made any of them. It is 0 if that is not known.
 	LastTerm uint64
 	MadeIn   foldermsg.FileID
+}
+
+// An archive can be restored any number of times, and no chip knows what another has made of it. So the host has a note for each
+// journal, of how far any heir may have got. That proves no change to be there still. It only puts them in doubt.
+
+// ReachSuffix ends the name of such a note.
+const ReachSuffix = ".reach"
+
+// HeirsReach returns the last of a journal's changes that any heir may have made on this host, or 0.
+func (c Config) HeirsReach(journal uint64) (uint64, error) {
+	path, err := c.reachPath(journal)
+	if path == "" {
+		return 0, err
+	}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(string(text), 10, 64)
+}
+
+// RaiseHeirsReach comes before an heir is sent any change up to a number.
+func (c Config) RaiseHeirsReach(journal, through uint64) error {
+	path, err := c.reachPath(journal)
+	if path == "" {
+		return err
+	} else if reach, err := c.HeirsReach(journal); err != nil || reach >= through {
+		return err
+	}
+	return hostfile.Write(path, strconv.AppendUint(nil, through, 10))
+}
+
+// reachPath is empty for changes that are from no journal.
+func (c Config) reachPath(journal uint64) (string, error) {
+	if journal == 0 || c.Ledgers == nil {
+		return "", nil
+	}
+	dir, err := c.Ledgers()
+	if err != nil {
+		return "", err
+	}
+	return ledgerStem(dir, journal) + ReachSuffix, nil
 }
 
 // InheritLedger begins the ledger of an heir, if there is none yet, as a copy of its forebear's. That is of

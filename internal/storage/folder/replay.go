@@ -245,18 +245,27 @@ func (a *attempt) isAddedByReplay(offset int64) bool {
 	return f != nil && offset >= f.met.Size
 }
 
-// notePresumed is for an Append whose bytes have been found, and are not added again. The host may have appended the same, so it
-// names the file, unless the chip has heard of this change or a later one, or the file had the mtime that one of those gives.
-func (a *attempt) notePresumed() {
+// checkPresumed is for an Append whose bytes have been found, and are not added again. The host may have appended the same,
+// so that is a problem unless something shows that they are the job's.
+func (a *attempt) checkPresumed() {
 	f := a.metFile()
-	if f == nil || f.presumed || a.Number <= a.replay.lastHeard {
+	if f == nil || f.presumed {
 		return
 	}
-	f.presumed = !slices.ContainsFunc(f.given, func(given int64) bool { return given >= a.Mtime && a.clock.toHost(given) == f.met.Mtime })
-	if f.presumed {
-		a.note("%s already had the bytes that the job last appended, so they were not added again. If a program on the host had appended the same, the job's are missing",
+	hasJobsTime := slices.ContainsFunc(f.given, func(given int64) bool { return given >= a.Mtime && a.clock.toHost(given) == f.met.Mtime })
+	wasMade := a.Number <= max(a.replay.lastHeard, a.replay.reached, a.ledger.OnceMade)
+	if f.presumed = !hasJobsTime && (!wasMade || a.wasRefilled(f)); f.presumed {
+		a.problem("%s already had the bytes that the job last appended, so they were not added again. If a program on the host had appended the same, the job's are missing",
 			a.hostPath(a.File.Path))
 	}
+}
+
+// wasRefilled reports whether the host has written a file since the job did, and yet it ends with the job's last append.
+// Those bytes may then have gone with the power, and come again from the host.
+func (s *server) wasRefilled(f *replayedFile) bool {
+	last := f.writes[len(f.writes)-1]
+	return s.top.id.Inode == s.folder.Top.Inode && s.changedAfterJob(f) && f.met.Mtime > s.clock.toHost(f.lastMade)+clockError &&
+		f.met.Size == last.Offset+int64(len(last.Data))
 }
 
 // noteZeros tells the user if a file in which an append cannot be placed has zeros that may stand for lost bytes.

@@ -172,10 +172,10 @@ func TestAReplaySaysNothingOfALogThatBothAppendTo(t *testing.T) {
 	g.wantFiles("f:old f:end f:host f:job")
 }
 
-func TestAReplayNamesAFileWhoseEqualBytesMayBeTheHosts(t *testing.T) {
+func TestAReplayFailsForEqualBytesThatMayBeTheHosts(t *testing.T) {
 	for name, c := range map[string]struct {
 		host, files string
-		notes       int
+		problems    int
 	}{
 		"untouched":           {":", "f:job f:job", 0},
 		"equal":               {"echo job >>f", "f:job f:job", 1},
@@ -192,11 +192,33 @@ func TestAReplayNamesAFileWhoseEqualBytesMayBeTheHosts(t *testing.T) {
 				second := writing(foldermsg.Append, following(first), 12, "job\n")
 				first.Number, first.Mtime, second.Number, second.Mtime, g.number = 1, 5e9, 2, 6e9, 2
 				g.host(c.host + "; " + script)
-				expect(t, "the problems", g.replay([]*foldermsg.Change{first, second}), "")
-				expect(t, "the notes in "+g.notes, strings.Count(g.notes, "/f already had"), c.notes)
+				problems := g.replay([]*foldermsg.Change{first, second})
+				expect(t, "the problems in "+problems, strings.Count(problems, "/f already had"), c.problems)
+				expect(t, "whether there are any", problems != "", c.problems > 0)
 				g.wantFiles("f:old f:end " + c.files)
 			})
 		}
+	}
+}
+
+// The file's time is that of the host's later append, so only a record can show that the job's was made.
+func TestALedgerFromBeforeARebootShowsWhoseAnAppendIs(t *testing.T) {
+	g := serving(t, beforeEdits)
+	c := writing(foldermsg.Append, g.target("f"), 8, "job\n")
+	g.succeed(c)
+	g.host("echo host >>f")
+	expect(t, "the problems", g.replayWithLedger(0, []*foldermsg.Change{c}), "")
+	g.wantFiles("f:old f:end f:job f:host")
+}
+
+func TestAReplayFailsForALostAppendThatTheHostHasRepeated(t *testing.T) {
+	g := serving(t, beforeEdits)
+	story := g.editAsJob("appended to", true)
+	story[0].MadeAt = time.Now().UnixNano()
+	awaitFileClock(story[0].MadeAt + 2*clockError)
+	g.host("truncate -s 8 f; echo job >>f")
+	if problems := g.replay(story); !strings.Contains(problems, "/f already had") {
+		t.Errorf("the problems are %q", problems)
 	}
 }
 

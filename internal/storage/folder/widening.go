@@ -123,11 +123,11 @@ func widenedAll(files []file, call func(set caller) error) (err error) {
 func (a *attempt) noteCrossings() {
 	const undone = "in spite of its mode: a chmod of the host's may have been undone"
 	if _, crossed := widenings.crossed.LoadAndDelete(a.File.Seen.ID); crossed {
-		a.note("the host changed the attributes of %s just as the job wrote it %s", a.hostPaths(), undone)
+		a.problem("the host changed the attributes of %s just as the job wrote it %s", a.hostPaths(), undone)
 	}
 	for _, dir := range a.shut {
 		if _, crossed := widenings.crossed.LoadAndDelete(dir.id); crossed {
-			a.note("the host changed the attributes of a directory just as the job changed %s there %s", a.hostPaths(), undone)
+			a.problem("the host changed the attributes of a directory just as the job changed %s there %s", a.hostPaths(), undone)
 		}
 	}
 }

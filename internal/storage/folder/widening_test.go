@@ -74,8 +74,8 @@ func TestAChmodThatMeetsAWideningIsToldOf(t *testing.T) {
 	g.check(err)
 	defer f.close()
 	g.check(widened(f, func(caller) error { return os.Chmod(g.dir+"/a", 0o644) }))
-	if note := g.change(write()).Note; !strings.Contains(note, "a chmod of the host's may have been undone") {
-		t.Errorf("the note is %q", note)
+	if problem := g.change(write()).Problem; !strings.Contains(problem, "a chmod of the host's may have been undone") {
+		t.Errorf("the problem is %q", problem)
 	}
 	g.succeed(write())
 }
@@ -131,8 +131,8 @@ func TestAChmodThatMeetsTheWideningOfADirectoryIsToldOf(t *testing.T) {
 	g.check(err)
 	defer d.close()
 	g.check(widened(d, func(caller) error { return os.Chmod(g.dir+"/filled", 0o755) }))
-	if note := g.change(filling(g, "filled/d")).Note; !strings.Contains(note, "a chmod of the host's may have been undone") {
-		t.Errorf("the note is %q", note)
+	if problem := g.change(filling(g, "filled/d")).Problem; !strings.Contains(problem, "a chmod of the host's may have been undone") {
+		t.Errorf("the problem is %q", problem)
 	}
 	g.succeed(filling(g, "filled/e"))
 }
