@@ -285,3 +285,13 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N12 | A carried job that two chips collect makes its changes twice | Fixed on one machine, within 30 days ([bf4](bugs/bf4-restored-job-is-collected-twice.md)) |
 | N13 | An append twice, or a lost `fchmod`, after an upgrade from 0.2.0 | Not tried: the archive lacks the term and the held files, which 0.2.0 never kept |
 | N36 | A widening undoes the host's `chmod`, with status 0 | The status is now 125. The `chmod` is still undone ([bk6](bugs/bk6-widening-undoes-the-hosts-chmod.md)) |
+| N3 | SQLite in WAL mode beside the host | Shown in 4 runs of 8, and fixed ([N3](bugs/N3-sqlite-is-corrupt-beside-a-job.md)). Other programs that share a mapping with no lock are not protected |
+| N6 | `pread` or a mapping of stdin gives old bytes | Fixed for reads ([N6](bugs/N6-pread-of-stdin-gives-old-bytes.md)). A mapping that exists already stays as it was |
+| N7 | A killed `riscv64` test writes on | Shown in 8 runs of 8, for 1 to 9 ms. Those writes had returned, and a killed command cannot wait for them. Not mended |
+| N8 | A host program has pipes for a guest's files | Not shown in one try: it seeks, and its appends by name and by stdout stay in order. Files that only the chip has are still pipes |
+| N25 | Like seeded jobs share a pid; some changes by others get no note | The pid is fixed ([N25](bugs/N25-detached-seeded-jobs-share-a-pid.md)). The notes were not tried |
+| N26 | Under a seed `cp -p` dates a file 2033; times have a grain of 1 ms | The date was not shown in one try: the host's copy has the real one. The grain is finer than Linux's tick, and was left |
+| N39 | A leftover writer is given up | Not a silent loss: in one try the status was 125, with the reason, and its later line reached the file |
+| N85 | A revoked key works again after a restore | Not tried. With every store put back or new, nothing that is left knows of the revocation |
+| sa9 | The host appends inside one write of over 16 MiB | The status is now 125. The parts are not gathered ([sa9](bugs/sa9-hosts-append-lands-inside-a-jobs-record.md)) |
+| of8 | On overlayfs with no inotify, a reader misses writes | Fixed ([of8](bugs/of8-on-overlayfs-a-reader-missed-writes.md)) |

@@ -100,8 +100,18 @@ func TestNamesOnOverlayfsAreApartIfAnotherFolderHasMetOne(t *testing.T) {
 
 func TestADescriptorOnOverlayfsFollowsTheNameThatWasOpened(t *testing.T) {
 	t.Parallel()
+	followNamesOnOverlayfs(t, "%a %h %s", ":")
+}
+
+// Links are not compared: a removed name of a lower layer may count one fewer than on Linux, which keeps the old count.
+func TestADescriptorOnOverlayfsFollowsItsNameWithNoInotify(t *testing.T) {
+	t.Parallel()
+	followNamesOnOverlayfs(t, "%a %s", "echo 0 >/proc/sys/user/max_inotify_instances")
+}
+
+func followNamesOnOverlayfs(t *testing.T, format, setUp string) {
 	// The host makes the changes that are printed, and answers on stdin.
-	const calls = `both() { exec 3<a$1 4<$2b$1; }; show() { for fd in 3 4; do echo $fd $(cat <&$fd) $(stat -Lc "%a %h %s" /dev/fd/$fd); done >&2; }
+	calls := `both() { exec 3<a$1 4<$2b$1; }; show() { for fd in 3 4; do echo $fd $(cat <&$fd) $(stat -Lc "` + format + `" /dev/fd/$fd); done >&2; }
 		host() { echo "$1"; read done; }
 		both 1; echo new >>b1; test /dev/fd/4 -ef b1; test ! a1 -ef b1; show; echo more >>a1; echo last >>b1; show
 		both 2; echo new >>a2; show
@@ -114,7 +124,7 @@ func TestADescriptorOnOverlayfsFollowsTheNameThatWasOpened(t *testing.T) {
 		exec 3<a9; both 9 in/; echo new >>in/b9; show
 		both 0; echo new >>b0; show
 		grep -r . | LC_ALL=C sort >&2`
-	expect(t, "the differences from Linux", inMountNamespace(t, `mkdir l linux; mount -t tmpfs none l; mkdir -p l/{lower/in,upper,work,upper2,work2}; mkfifo done
+	expect(t, "the differences from Linux", inMountNamespace(t, setUp+`; mkdir l linux; mount -t tmpfs none l; mkdir -p l/{lower/in,upper,work,upper2,work2}; mkfifo done
 		for i in $(seq 9); do echo old >l/lower/a$i; ln l/lower/{a,b}$i; done; mv l/lower/b9 l/lower/in; : >l/lower/a2
 		for u in upper upper2; do echo old >l/$u/a0; ln l/$u/{a,b}0; done
 		mount -t overlay none "a job" -o userxattr,lowerdir=l/lower,upperdir=l/upper,workdir=l/work

@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -65,4 +66,27 @@ func TestAJobsWritesNeverFailTheHostsNonBlockingOpen(t *testing.T) {
 	}
 	onHost(t, dir, ": >stop")
 	job.ends(0)
+}
+
+func TestAHugeAppendIsWholeOrFailsItsJob(t *testing.T) {
+	t.Parallel()
+	m := temporaryMachine(t)
+	for _, during := range []bool{false, true} {
+		dir := t.TempDir()
+		log := must(os.OpenFile(dir+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))(t)
+		job := begin(t, m.command(t, `perl -e 'open F, ">>log"; syswrite STDERR, "open"; <STDIN>; syswrite(F, "j" x (40 << 20)) == 40 << 20 or die'`, "--dir", dir))
+		job.awaitSaid("open")
+		must(log.WriteString("host\n"))(t)
+		job.enter("go\n")
+		for during && must(log.Stat())(t).Size() < 40<<20 {
+			must(log.WriteString("host\n"))(t)
+			time.Sleep(time.Millisecond)
+		}
+		log.Close()
+		if during && onHost(t, dir, "tr -s j <log | grep -c j") != "1\n" {
+			job.ends(125, "inside one write")
+		} else {
+			job.ends(0)
+		}
+	}
 }

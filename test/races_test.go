@@ -130,6 +130,22 @@ func TestLikeCommandsWithOneSeedHaveNamesOfTheirOwn(t *testing.T) {
 	expect(t, "what it printed", emulate(t, up(t, 3), "rookery-riscv64", script), "4\n1\n0\n1\n2\n")
 }
 
+func TestDetachedJobsWithOneSeedShareNoPID(t *testing.T) {
+	t.Parallel()
+	chip, pids := up(t, 3), map[string]bool{}
+	names := []string{"first", "second", "third"}
+	for _, name := range names {
+		run(t, on(t, chip, "exec", "--detach", "--name", name, "--chaos", "5", "sh", "-c", "echo $$; until [ -e /tmp/go ]; do sleep 0.1; done"))
+	}
+	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+	for _, name := range names {
+		pids[begin(t, on(t, chip, "attach", name)).ends(0)] = true
+	}
+	if len(pids) != len(names) {
+		t.Errorf("their pids are %v", pids)
+	}
+}
+
 func TestASeedFixesTheTimesOfTheHostsDirectoriesAndItsRoom(t *testing.T) {
 	t.Parallel()
 	script := `for i in 1 2 3 4; do

@@ -44,6 +44,9 @@ func TestAJobSeesItsStdinGrowAndShrink(t *testing.T) {
 		// setitimer, for a signal that comes while the client is asked
 		{"seq 6 9 >>input", `perl -e '$SIG{ALRM} = sub {}; $t = pack "q4", 0, 0, 0, 50; syscall 103, 0, $t, 0; print +(-s STDIN), "\n"'`, "18"},
 		{"seq 3 >input", "wc -c", "6"},
+		{"echo x 1<>input", "head -n1 /dev/stdin", "x"},
+		{"echo x 1<>input", `perl -e '$b = "  "; syscall 67, 0, $b, 2, 0; print $b'`, "x"}, // pread
+		{"touch -r input t; echo x 1<>input; touch -r t input", "head -n1 /dev/stdin", "x"},
 		{"seq 3 >input", `perl -e 'print sysseek(STDIN, 0, 2), "\n"'`, "6"},
 	} {
 		onHost(t, dir, "seq 5 >input")

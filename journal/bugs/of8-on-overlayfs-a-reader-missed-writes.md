@@ -24,5 +24,7 @@ Its descriptor of a held file follows the copy as any other does. When that show
 **A server that meets the second name first** A takeover did not show this, since the new server first lists all that jobs have used. A plain case did: one job has a subdirectory as its folder and meets `a`, and the next has the parent and opens `b`.
 The chip joined the names, and had the file held by `a`. Now the server compares that name with the one it knows, and if they are `Apart` has the `open` start again. The chip then gives the name that is reported an inode of its own, unless the file is open. `TestNamesOnOverlayfsAreApartIfAnotherFolderHasMetOne` shows it.
 
-**Left** Names stay one inode if the server has [no inotify](../../test/open/of8-a-reader-on-overlayfs-misses-a-write). From reading, an `open` cannot start again if a job of another folder has the file open already.
+**With no inotify** The server takes a read lock on one far byte by the first name, and looks for it by the second (`tellApartByLock`). For that instant it could fail a host's lock on the whole file, which is loud where the wrong read was silent. `TestADescriptorOnOverlayfsFollowsItsNameWithNoInotify` plays the same ten stories. There a removed name showed one link where Linux keeps two.
+
+**Left** From reading, an `open` cannot start again if a job of another folder has the file open already.
 A file that the host copies up while the folder has no server counts as replaced. A mapping follows the copy, where Linux's does not.

@@ -23,3 +23,7 @@ Only one `write(2)` keeps other appenders out, so the server must have all the b
 | One Change of any size | Up to 2 GiB in the gateway's memory and in each seat's log, for one call |
 | Append zeros, and fill them in | A reader that follows the file takes the zeros |
 | The server gathers the parts in a file, and appends that through a mapping | Right, and the one to try. A part must count as synced before it is in the folder, since the journal waits at 24 MiB. So the ledger must name that file, and a replay must take it up |
+
+**No longer silent** An Append that begins amid a write says so (`Continues`). The server takes its place from the descriptor's offset, and if that is not where the last part ended, the command names the file and ends with 125. The test is `TestAHugeAppendIsWholeOrFailsItsJob`.
+It costs one `lseek` for each such part. A server that has not made the last part goes by the chip's offset, so it can give a needless 125 for a file to which the host had appended earlier.
+To return a short count at 16 MiB was rejected: programs that do not look at the count would lose bytes with no race at all.

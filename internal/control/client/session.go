@@ -16,6 +16,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/statedir"
+	"rookery/internal/kernel/chaos"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
@@ -198,7 +199,10 @@ func (s *session) anchors() []int {
 		return slices.DeleteFunc(s.chip.KernelIDs(), func(id int) bool { return slices.Contains(s.job.fullKernels, id) })
 	case s.fresh:
 		return s.chip.Fastest()[:1] // the first to start
-	case s.job.Chaos != nil: // it stays where it starts
+	case s.job.Chaos != nil: // it stays where it starts, and that kernel tells it from like ones
+		fastest := s.chip.Fastest()
+		at := int(chaos.Options{Seed: s.job.Chaos.Seed}.FirstPID(s.job.Args)) % len(fastest)
+		return fastest[at : at+1]
 	case s.job.Emulated != nil && len(s.chip.Hosts) < 2: // elsewhere its start and its end take seven round trips to there
 		return []int{s.chip.FolderGateway()}
 	case !s.job.Detach && !s.isGatewayCrowded() && (s.job.Dir != "" || slices.ContainsFunc(s.job.Mounts, func(m Mount) bool { return !m.ReadOnly })):

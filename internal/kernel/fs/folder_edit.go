@@ -213,7 +213,11 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 		}
 		if !changed.isClean() {
 			w, writes := r.Edit.(*write)
-			markDirty(t.Node, r.File, changed, writes && w.Append && w.Series != caps.Series{})
+			var chunk caps.Series
+			if writes && w.Append {
+				chunk = w.Series
+			}
+			markDirty(t.Node, r.File, changed, chunk)
 		}
 	}
 	return answer, nil
@@ -369,6 +373,8 @@ type dirt struct {
 	overwrites bool
 	// seams are some offsets, in order, at which one append has ended and another begun.
 	seams []int64
+	// resumed are the offsets at which a long append has gone on, after a round was let have its beginning.
+	resumed []int64
 	// tail is what has been appended, at tailAt, to a file that is Unfetched.
 	tail   []byte
 	tailAt int64
@@ -413,6 +419,7 @@ func (d *dirt) add(later dirt) {
 		d.tailAt = later.tailAt
 	}
 	d.tail, d.patch = append(d.tail, later.tail...), cmp.Or(later.patch, d.patch)
+	d.resumed = append(d.resumed, later.resumed...)
 	d.grows, d.sets = d.grows || later.grows, d.sets|later.sets
 	if later.xattrs != nil {
 		d.xattrs = slices.Compact(slices.Sorted(slices.Values(append(d.xattrs, later.xattrs...))))
@@ -440,6 +447,14 @@ func (d *dirt) endOfAppend(e extent) int64 {
 		e.end = min(e.end, d.seams[next])
 	}
 	return min(e.end, e.start+leastAppend+foldermsg.MostAppended)
+}
+
+// appendedAt is where what has only appends begins.
+func (d *dirt) appendedAt() int64 {
+	if len(d.extents) > 0 {
+		return d.extents[0].start
+	}
+	return d.tailAt
 }
 
 // appended is the size of what has only appends.

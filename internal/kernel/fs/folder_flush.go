@@ -122,8 +122,8 @@ type dirtyFile struct {
 
 func (d *dirtyFile) isClean() bool { return d.next.isClean() && d.appending.isClean() }
 
-// markDirty is told whether the change is a chunk of a long append.
-func markDirty(n *node.Node, file Ref, changed dirt, isChunk bool) {
+// markDirty is given the Series of a change that is a chunk of a long append, and otherwise zero.
+func markDirty(n *node.Node, file Ref, changed dirt, chunk caps.Series) {
 	w := writerPart.Of(n)
 	d := w.dirty[file.Inode]
 	if d == nil {
@@ -132,7 +132,10 @@ func markDirty(n *node.Node, file Ref, changed dirt, isChunk bool) {
 		w.dirtyIn[file.Volume.folder()]++
 	}
 	d.volume = file.Volume
-	if !isChunk {
+	if chunk.Later && d.appending.isClean() {
+		changed.resumed = []int64{changed.appendedAt()}
+	}
+	if chunk == (caps.Series{}) {
 		d.next.add(changed)
 	} else if d.appending.add(changed); d.appending.appended() >= foldermsg.MostAppended {
 		d.endAppend()
@@ -430,6 +433,7 @@ func (r *flusher) fill(t *node.Task, in *inode) error {
 func (r *flusher) add(in *inode, c foldermsg.Change) {
 	const overhead = 256
 	c.Mode, c.Mtime, c.Far = in.Mode, in.Mtime, in.Far
+	c.Continues = c.Op == foldermsg.Append && slices.Contains(r.left.resumed, c.Offset)
 	r.batch, r.bytes = append(r.batch, c), r.bytes+overhead+len(c.Data)
 }
 

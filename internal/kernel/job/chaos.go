@@ -1,6 +1,25 @@
 package job
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
+
+// avoidTwins gives a job that has a seed other pids than those of the like ones which run here, or they would share names like /tmp/x.$$.
+// Clients bring like jobs to one kernel.
+func (j *job) avoidTwins(n *node.Node) {
+	hasSamePID := func(other *job) bool {
+		return other != j && other.stage <= draining && other.start.Chaos != nil &&
+			other.start.Chaos.FirstPID(other.start.Args) == j.start.Chaos.FirstPID(j.start.Args)
+	}
+	for j.start.Chaos != nil && slices.ContainsFunc(part.Of(n).jobs, hasSamePID) {
+		options := *j.start.Chaos
+		options.Twin++
+		j.start.Chaos = &options
+	}
+}
 
 // noteChaos tells the user of a job that has a seed how to repeat it, if it has failed, and of anything that would make that another run.
 func (j *job) noteChaos() {

@@ -220,6 +220,12 @@ func (c *client) greet(n *node.Node) {
 }
 
 func (c *client) receive(n *node.Node, m any) {
+	if file := c.job.streams.file; file != nil {
+		switch m.(type) {
+		case message.Signal, message.OutputState: // whoever has sent that, or given up a lock, may have changed the file first
+			file.freshUntil = 0
+		}
+	}
 	switch j := c.job; m := m.(type) {
 	case message.Data:
 		j.streams.stdin.consumed(n, m.Offset)
@@ -256,7 +262,7 @@ func (c *client) receive(n *node.Node, m any) {
 		}
 	case message.Measured:
 		if file := j.streams.file; file != nil {
-			file.measured(m)
+			file.measured(n, m)
 		}
 	case message.End:
 		if m.Stream != message.Stdin || j.start.Terminal == nil { // a keyboard has no end: the next client may type on

@@ -60,6 +60,10 @@ type inputFile struct {
 	// copiedFrom is the size and ctime of the host's file when the copy was last begun again.
 	copiedFrom [2]int64
 	ctime      int64 // as it was last measured
+
+	// freshUntil is when the last measure stops standing for the file. changed says that one has found it otherwise than when it was first sent.
+	freshUntil int64
+	changed    bool
 }
 
 // openInputFile also returns descriptor 0.
@@ -138,12 +142,13 @@ func (f *inputFile) measure(t *node.Task, c *caps.Call) error {
 }
 
 // measured drops an answer that was not asked for.
-func (f *inputFile) measured(m message.Measured) {
+func (f *inputFile) measured(n *node.Node, m message.Measured) {
 	if !f.questioning {
 		return
 	}
-	if m.Known && m.Size != f.source.Size {
-		f.source.Size, f.hasPiece = max(0, m.Size), false
+	isRewritten := f.ctime == 0 && m.Mtime != f.source.Mtime || f.ctime != 0 && m.Ctime != f.ctime
+	if m.Known && (m.Size != f.source.Size || isRewritten) {
+		f.source.Size, f.hasPiece, f.changed = max(0, m.Size), false, true
 	}
 	if m.Known {
 		f.in.adopt(m.Attributes)
@@ -152,7 +157,7 @@ func (f *inputFile) measured(m message.Measured) {
 	if m.More {
 		f.in.reopen()
 	}
-	f.answered, f.questioning = f.questions, false
+	f.answered, f.questioning, f.freshUntil = f.questions, false, n.Now()+measureLasts
 	f.answers.WakeAll()
 }
 
@@ -177,8 +182,28 @@ func (f *inputFile) knownSize() (int64, error) {
 // Distant implements caps.Distant.
 func (f *inputFile) Distant() {}
 
+// measureLasts is for how long reads that come in a row go by one measure, unless the job hears from the host meanwhile.
+const measureLasts = 10 * node.Millisecond
+
+// readElsewhere is Read for a call that does not use the host's offset, so that nothing else shows it whether the bytes that were sent ahead still stand.
+func (f *inputFile) readElsewhere(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if !f.canMeasure() || f.alias.rewritten {
+		return f.Read(t, c, size)
+	}
+	if _, begun := c.State.(*measuring); begun || c.State == nil && t.Node.Now() >= f.freshUntil {
+		if err := f.measure(t, c); err != nil {
+			return nil, err
+		}
+	}
+	return f.read(t, c, size, !f.changed)
+}
+
 // Read is short only at the end, and knows no EAGAIN, as on any file.
 func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	return f.read(t, c, size, true)
+}
+
+func (f *inputFile) read(t *node.Task, c *caps.Call, size int, usesStream bool) ([]byte, error) {
 	end := c.Offset + int64(size)
 	for _, out := range f.outputs {
 		if !f.over && out.hasOverwritten(c.Offset, end) {
@@ -189,7 +214,7 @@ func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if f.alias.rewritten && !f.in.other && !f.in.foreign && !f.in.final {
 		return f.reread(t, c, size)
 	}
-	inStream := c.Offset >= f.head()-int64(f.behind.Len()) && c.Offset <= f.tail()
+	inStream := usesStream && c.Offset >= f.head()-int64(f.behind.Len()) && c.Offset <= f.tail()
 	if inStream && f.in.ended && end > f.tail() || !inStream && end > f.source.Size {
 		if err := f.measure(t, c); err != nil { // the file may have grown
 			return nil, err

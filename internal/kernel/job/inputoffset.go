@@ -170,7 +170,7 @@ func (f *followedInput) conclude(n *node.Node, offset int64, err error) {
 
 func (f *followedInput) Read(t *node.Task, c *caps.Call, size int) (data []byte, _ error) {
 	if !c.AtRootOffset {
-		return f.inputFile.Read(t, c, size)
+		return f.readElsewhere(t, c, size)
 	}
 	call, err := f.callHost(t, c, message.DescriptorCall{Kind: message.ReadCall, Size: int64(size)})
 	if err == nil {

@@ -110,6 +110,7 @@ func newJob(n *node.Node, starter machine.Peer, start message.Start, outer *job)
 		id: message.JobID(n.Config.JobBase) + message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
 		streams: newStreams(n, start.Lasting, owner),
 	}
+	j.avoidTwins(n)
 	j.streams.transcript.kept = start.Lasting || start.Sweep && start.Emulated == nil
 	if outer != nil {
 		j.visit(n, outer)

@@ -335,8 +335,11 @@ func writeBytes(f file, c foldermsg.Change) error {
 func (a *attempt) appendRest(w *os.File) error {
 	for rest := a.Data[a.intent.Appended:]; len(rest) > 0; rest = a.Data[a.intent.Appended:] {
 		size, err := a.call(unix.SYS_WRITE, int(w.Fd()), rest, len(rest))
-		if err != nil || size == len(rest) {
+		if err != nil {
 			return err
+		} else if size == len(rest) {
+			a.checkUnbroken(w)
+			return nil
 		} else if size == 0 {
 			return io.ErrShortWrite
 		}
@@ -346,6 +349,22 @@ func (a *attempt) appendRest(w *os.File) error {
 		}
 	}
 	return nil
+}
+
+// checkUnbroken follows the last write of an Append. Only one call keeps other appenders out, and a huge write comes in several.
+func (a *attempt) checkUnbroken(w *os.File) {
+	isLong := len(a.Data) >= foldermsg.MostAppended
+	if !a.Continues && !isLong {
+		return
+	}
+	end, _ := w.Seek(0, io.SeekCurrent) // which cannot fail
+	start := end - int64(len(a.Data))
+	if a.Continues && start != cmp.Or(a.longAppends[a.File.Handle], a.Offset) {
+		a.problem("%s may have another program's bytes inside one write of the job's, which had over %d MiB", a.hostPath(a.File.Path), foldermsg.MostAppended>>20)
+	}
+	if delete(a.longAppends, a.File.Handle); isLong {
+		a.longAppends[a.File.Handle] = end
+	}
 }
 
 // writeParts makes a change, but of a Write only some parts. It keeps the file open only for that, since a program that is

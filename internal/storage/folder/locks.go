@@ -40,6 +40,7 @@ func (l *lockedFile) openFiles() []*os.File {
 
 // lock answers a Lock.
 func (s *server) lock(ctx context.Context, m foldermsg.Lock) error {
+	m.Ranges = hostRanges(m)
 	l := s.locks[m.File.Handle]
 	if l == nil {
 		l = &lockedFile{flock: abi.F_UNLCK, since: s.ledger.term, top: s.top.id}

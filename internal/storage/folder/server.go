@@ -132,6 +132,8 @@ type session struct {
 	// layered has the names of the files that were fetched from overlayfs, which were last looked at at sweptAt.
 	layered map[*directory]map[string]bool
 	sweptAt time.Time
+	// longAppends has where the last Append of a file ended on the host, if that was so long that the next may continue it.
+	longAppends map[foldermsg.Handle]int64
 	// lastNames is as in twins.go, kinships as in traits.go, and copyUps as in copyup.go.
 	lastNames map[foldermsg.FileID]event
 	kinships  map[foldermsg.FileID]kinship
@@ -188,8 +190,9 @@ func (s *server) run(ctx context.Context) error {
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{}, layered: map[*directory]map[string]bool{},
 			lastNames: map[foldermsg.FileID]event{}, paths: map[foldermsg.FileID]int{}, restless: map[foldermsg.FileID]bool{}, stories: map[event]foldermsg.Story{},
 			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{}, kinships: map[foldermsg.FileID]kinship{},
-			copyUps:   map[foldermsg.FileID]ownCopyUps{},
-			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{}, packs: map[image.Hash]bool{},
+			longAppends: map[foldermsg.Handle]int64{},
+			copyUps:     map[foldermsg.FileID]ownCopyUps{},
+			protected:   map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{}, packs: map[image.Hash]bool{},
 			secured: map[image.Hash]bool{},
 		}
 		err = s.converse(ctx)

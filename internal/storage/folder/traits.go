@@ -2,10 +2,12 @@ package folder
 
 import (
 	"context"
+	"math"
 	"path"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
@@ -60,7 +62,10 @@ func (s *server) isApart(p place) bool {
 	if first.id != p.found.id || !second.exists() {
 		return false
 	}
-	if k.apart, k.decided = s.watcher.tellApart(first, second); k.apart {
+	if k.apart, k.decided = s.watcher.tellApart(first, second); !k.decided {
+		k.apart, k.decided = tellApartByLock(first, second)
+	}
+	if k.apart {
 		s.doubt(d, k.first.name)
 		s.watcher.suspect(k.first)
 	}
@@ -100,6 +105,26 @@ func (w *watcher) tellApart(a, b file) (apart, known bool) {
 	return watches[0] != watches[1], true
 }
 
+// tellApartByLock is tellApart for a user who has no inotify left. It comes second, since for an instant it would be in the way of
+// a host's lock for writing on all the file.
+func tellApartByLock(a, b file) (apart, known bool) {
+	var open [2]lockedFile
+	for i, f := range [...]file{a, b} {
+		r, err := f.reopen(unix.O_RDONLY | unix.O_NONBLOCK)
+		if err != nil {
+			return false, false
+		}
+		defer r.Close()
+		open[i].ranged = r
+	}
+	probe := foldermsg.Range{Type: abi.F_RDLCK, First: math.MaxInt64 - 1, Last: math.MaxInt64 - 1}
+	if open[0].setRange(probe) != nil {
+		return false, false
+	}
+	obstacle, err := open[1].test([]foldermsg.Range{{Type: abi.F_WRLCK, First: probe.First, Last: probe.Last}})
+	return err == nil, err == nil || obstacle == probe
+}
+
 // noteCopiedUp tells the chip if a held file has been copied up, which its descriptor follows. It then returns the new id.
 func (s *server) noteCopiedUp(handle foldermsg.Handle) (_ foldermsg.FileID, copied bool) {
 	if !s.handles.mayPart[handle] {
@@ -137,7 +162,7 @@ func (s *server) followCopy(t foldermsg.Target, left *foldermsg.State) {
 // followName is followCopy for a file that has got a name, and that only another folder's server may hold. It reports whether the inode takes the id of now.
 func (s *server) followName(t foldermsg.Target, before, now status) bool {
 	k := s.kinships[before.id]
-	isAlone := !t.HasOtherNames && (k.apart || !k.decided && s.watcher.file != nil)
+	isAlone := !t.HasOtherNames && (k.apart || !k.decided)
 	if !s.mayPart(before) || !isAlone || s.handles.mayPart[t.Handle] || now.id == before.id || !sameWrites(now.version, before.version) {
 		return false
 	}

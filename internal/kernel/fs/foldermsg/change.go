@@ -167,8 +167,10 @@ type Change struct {
 	Saved int
 	// Stored says that a Write is of whole pages that a mapping has changed, so that some of its Data may be as it was before.
 	Stored bool
-	Sets   Attributes
-	Mode   uint32
+	// Continues says that an Append begins in the midst of a guest's write, of which the file's last Append had a part.
+	Continues bool
+	Sets      Attributes
+	Mode      uint32
 	// Masked are the bits that the job's umask has taken from the Mode of a Create. Under a default ACL, Linux takes none.
 	Masked       uint32
 	Atime, Mtime int64
