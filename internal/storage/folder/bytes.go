@@ -121,7 +121,7 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 		own = own || asLeft
 		if own && a.Op == foldermsg.Append && a.Offset != f.size() {
 			if differs, _ := differsFromData(f, a.Change, f.size()); !differs { // a file that cannot be read is named too
-				a.notePresumed()
+				a.checkPresumed()
 			}
 			a.Op = foldermsg.Write
 		} else if !own && err == nil && a.Op == foldermsg.Append {
@@ -335,8 +335,11 @@ func writeBytes(f file, c foldermsg.Change) error {
 func (a *attempt) appendRest(w *os.File) error {
 	for rest := a.Data[a.intent.Appended:]; len(rest) > 0; rest = a.Data[a.intent.Appended:] {
 		size, err := a.call(unix.SYS_WRITE, int(w.Fd()), rest, len(rest))
-		if err != nil || size == len(rest) {
+		if err != nil {
 			return err
+		} else if size == len(rest) {
+			a.checkUnbroken(w)
+			return nil
 		} else if size == 0 {
 			return io.ErrShortWrite
 		}
@@ -346,6 +349,22 @@ func (a *attempt) appendRest(w *os.File) error {
 		}
 	}
 	return nil
+}
+
+// checkUnbroken follows the last write of an Append. Only one call keeps other appenders out, and a huge write comes in several.
+func (a *attempt) checkUnbroken(w *os.File) {
+	isLong := len(a.Data) >= foldermsg.MostAppended
+	if !a.Continues && !isLong {
+		return
+	}
+	end, _ := w.Seek(0, io.SeekCurrent) // which cannot fail
+	start := end - int64(len(a.Data))
+	if a.Continues && start != cmp.Or(a.longAppends[a.File.Handle], a.Offset) {
+		a.problem("%s may have another program's bytes inside one write of the job's, which had over %d MiB", a.hostPath(a.File.Path), foldermsg.MostAppended>>20)
+	}
+	if delete(a.longAppends, a.File.Handle); isLong {
+		a.longAppends[a.File.Handle] = end
+	}
 }
 
 // writeParts makes a change, but of a Write only some parts. It keeps the file open only for that, since a program that is
@@ -413,10 +432,10 @@ func (a *attempt) resumeAppend(f file, from int64) (int, error) {
 		return 0, err
 	}
 	isWhole := done == len(a.Data) || a.Data[done-1] == '\n' // as a program would have written it
-	if a.earlier != nil && isWhole && f.version.Mtime != a.clock.toHost(a.Mtime) {
+	if a.earlier != nil && !a.blind && isWhole && f.version.Mtime != a.clock.toHost(a.Mtime) {
 		a.reportUndecided(a.File.Path, "appended to")
 	} else {
-		a.notePresumed()
+		a.checkPresumed()
 	}
 	if a.blind { // they may be only in Linux's cache, which does not write again what the disk has refused
 		err = writeBytes(f, foldermsg.Change{Op: foldermsg.Write, Offset: at, Data: a.Data[:done]})
