@@ -263,7 +263,6 @@ These were seen or suspected by the models that tested c3ad71be and those fixes:
 - With `--cwd` in an image or `/tmp`, `./prog` runs the host's riscv64 file of that name.
 - `top -bn1` ends with 1 and no word. A job of three SQLite writers had not ended after 95 to 215 s on crowded cores.
 - If a follower dies at an upgrade's commit, the leader ignores Ctrl-C until TCP gives up. Carried changes that belong to no job have no owner.
-- A `down` that is suspended while the kernels rest holds them still for up to five minutes.
 - If a leftover's subfolder is moved while the chip is down, the next job in its parent takes 12 s.
 
 ## Left by the work for speed in 0.5.0

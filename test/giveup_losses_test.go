@@ -140,6 +140,27 @@ func TestAGiveUpLeavesOutNoSurvivorsStore(t *testing.T) {
 	expect(t, "the file", onHost(t, into, "cat [0-9]*/f"), "precious\n")
 }
 
+func TestAChipThatHasRunSinceItsSalvageIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	c, into := (&cluster{t: t, flags: []string{"--image", smallImage(t)}}).found(3, equalCores(3)), t.TempDir()
+	run(t, on(t, c.hosts[0], "exec", "sh", "-c", "echo kept >/tmp/f"))
+	c.stop(1)
+	c.stop(2)
+	for _, host := range []int{1, 2} {
+		must(0, os.RemoveAll(c.hosts[host].State))(t)
+		c.start(host).awaitSaid("runs")
+	}
+	onDisk := holdOpens(t, filepath.Join(c.hosts[0].State, "rescue", "stall", "file"))
+	first := begin(t, on(t, c.hosts[1], "give-up", "--into", into, "--yes"))
+	onDisk(func() {
+		run(t, on(t, c.hosts[2], "fault", "restart", "1"))
+		run(t, on(t, c.hosts[2], "fault", "kill", "1"))
+	})
+	first.ends(125, "instance 1 has been started again", "nothing has been given up")
+	begin(t, on(t, c.hosts[1], "give-up", "--into", into, "--yes")).ends(0, "the new chip is ready")
+	expect(t, "the file", run(t, on(t, c.hosts[2], "exec", "cat", "/tmp/f")), "kept\n")
+}
+
 func TestAGiveUpWaitsToHearOfTheDisks(t *testing.T) {
 	t.Parallel()
 	c := (&cluster{t: t, flags: []string{"--image", smallImage(t)}}).found(3, equalCores(3))

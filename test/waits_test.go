@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
+	"time"
 
+	"rookery/internal/control/chip"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -130,4 +133,19 @@ func (c *cluster) startAfter(host int, script string) *session {
 	inside.Env = cmd.Env
 	c.running[host] = begin(c.t, inside)
 	return c.running[host]
+}
+
+// The host is held where it has marked itself down for a roll, for longer than its exec is given.
+func TestACommandOutwaitsASlowRoll(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, equalCores(3))
+	host := c.running[0].cmd.Process
+	must(0, host.Signal(syscall.SIGSTOP))(t)
+	defer host.Signal(syscall.SIGCONT)
+	onHost(t, c.hosts[0].State, "touch "+chip.RestartMark+" down")
+	jobs := begin(t, on(t, c.hosts[0], "jobs"))
+	time.Sleep(12 * time.Second)
+	onHost(t, c.hosts[0].State, "rm down "+chip.RestartMark)
+	must(0, host.Signal(syscall.SIGCONT))(t)
+	jobs.ends(0)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -31,14 +32,17 @@ type instanceCensus struct {
 
 	census *replica.FileCensus
 	rests  *replica.Node // once its kernels have been told to
+	leave  func()
 	sieve  sieve.Sieve
 	// heard belongs to the Node's goroutine.
 	saved, heard sieve.Found
 	checkpoints  []replica.OpenCheckpoint
 }
 
-func (c *Chip) takePartAsInstance(ctx context.Context, caller *os.File, on instance.OnNode, disk *store.Disk, engine riscv.Engine) {
-	i := &instanceCensus{chip: c, on: on, disk: disk, engine: engine, saved: sieve.Found{}, heard: sieve.Found{}}
+func (c *Chip) takePartAsInstance(ctx context.Context, caller io.ReadWriter, on instance.OnNode, disk *store.Disk, engine riscv.Engine) {
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	i := &instanceCensus{leave: leave, chip: c, on: on, disk: disk, engine: engine, saved: sieve.Found{}, heard: sieve.Found{}}
 	takePart(ctx, caller, i.do)
 	i.end()
 }

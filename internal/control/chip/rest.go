@@ -12,6 +12,9 @@ import (
 // restPatience bounds the wait for the last checkpoints. A kernel that has none is replayed at the next start, as after a crash.
 const restPatience = 10 * time.Second
 
+// longestRest is when kernels run again if they have not been stopped, as when the command has been suspended.
+const longestRest = 2 * restPatience
+
 // rest has every kernel saved, and keeps it still until ctx is done, so that a stop leaves nothing to replay.
 // A checkpoint takes the help of other instances, so it does nothing unless they are all up.
 func (c *Chip) rest(ctx context.Context) {
@@ -37,6 +40,7 @@ func (c *Chip) isAllUp(ctx context.Context) bool {
 }
 
 func (i *instanceCensus) rest(ctx context.Context) error {
+	time.AfterFunc(longestRest, i.leave)
 	i.on(func(n *replica.Node) {
 		i.rests = n
 		n.Rest(true)

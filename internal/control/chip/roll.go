@@ -21,6 +21,7 @@ import (
 
 	"rookery/internal/control/chip/process"
 	"rookery/internal/control/chip/statedir"
+	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/control/controller"
 	"rookery/internal/control/self"
 	"rookery/internal/parallel"
@@ -162,11 +163,18 @@ func (c *Chip) askToRoll(ctx context.Context, next nextProgram) error {
 
 // runsAfterRoll waits out the moment in which a host that rolls has no instances, and reports whether it has them again.
 func (c *Chip) runsAfterRoll() bool {
-	const patience = 10 * time.Second
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	const patience = 10 * time.Second // for the exec, in which the host has no pid, and for a start
+	ctx, cancel := context.WithTimeout(context.Background(), supervisor.StopGrace+patience)
 	defer cancel()
-	_ = wait.Until(ctx, func() bool { // in its exec the host has no pid, and the request is still there
-		return !hostfile.Exists(c.Path(RestartMark)) || !hostfile.Exists(c.Path(nextProgramName)) && c.HostProcess().PID() == 0
+	lived := time.Now()
+	_ = wait.Until(ctx, func() bool {
+		if !hostfile.Exists(c.Path(RestartMark)) {
+			return true
+		} else if c.HostProcess().PID() != 0 {
+			lived = time.Now()
+			return false
+		}
+		return !hostfile.Exists(c.Path(nextProgramName)) || time.Since(lived) > patience
 	})
 	return c.processes().Running()
 }

@@ -86,6 +86,8 @@ const (
 	resume       verb = "resume"
 	revive       verb = "revive" // starts those that are held down, and wakes those that are paused
 	down         verb = "down"
+	stopToSave   verb = "stop to save"
+	checkStopped verb = "check stopped" // ever since that
 	giveUp       verb = "give up"
 	filled       verb = "filled"
 	revoked      verb = "revoked" // has public keys for its Hashes
@@ -124,6 +126,8 @@ type outcome struct {
 	Version string `json:",omitempty"`
 	// Decrees are those that a host knew when it had been taken down, or that it knows beside its Outlook if the caller knows fewer.
 	Decrees []members.Decree `json:",omitempty"`
+	// Restarted are the instances that fail checkStopped.
+	Restarted []int `json:",omitempty"`
 	// Afar are the members that it knew to be behind tunnels.
 	Afar []int `json:",omitempty"`
 	// Detours gives the relay by which the host reaches each that it cannot reach directly.
@@ -222,6 +226,9 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 		return o, nil
 	case giveUp:
 		return o, c.recordSuccession(*e.Succession)
+	case checkStopped:
+		o.Restarted = slices.DeleteFunc(slices.Clone(e.IDs), func(id int) bool { return c.Process(id).HasMarkedHold() })
+		return o, nil
 	case filled:
 		return o, c.markUnfilled(false)
 	case revoked:
@@ -247,6 +254,8 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 			return c.processes().Kill(ctx, e.IDs)
 		case stopCleanly:
 			return c.processes().Stop(ctx, e.IDs)
+		case stopToSave:
+			return c.stopToSaveHere(ctx, e.IDs)
 		case wipe:
 			return c.processes().Wipe(ctx, e.IDs)
 		case restart:

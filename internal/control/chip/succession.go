@@ -105,6 +105,30 @@ func errOtherGiveUp(where string) error {
 	return fmt.Errorf("another `rookery give-up` is at work %s, or waits for its answer: let that finish, or end it", where)
 }
 
+// StopToSave is Stop for instances whose disks are to be salvaged. Other commands can start them again, so CheckStopped must follow.
+func (c *Chip) StopToSave(ctx context.Context, ids []int) error {
+	return c.everywhere(ctx, stopToSave, ids)
+}
+
+// CheckStopped fails if a host says that one of those may have run since, and so may have confirmed what the salvage lacks.
+// One that does not answer counts as those that were lost: the next chip waits for it.
+func (c *Chip) CheckStopped(ctx context.Context, ids []int) error {
+	return c.byHost(ids, func(host int, ids []int) error {
+		if o, _ := c.ask(ctx, host, rpc{Verb: checkStopped, IDs: ids}); len(o.Restarted) > 0 {
+			return fmt.Errorf("instance %d has been started again since its disk was saved, as by `rookery up`, so nothing has been given up: run this again", o.Restarted[0])
+		}
+		return context.Cause(ctx)
+	})
+}
+
+func (c *Chip) stopToSaveHere(ctx context.Context, ids []int) error {
+	err := c.processes().Stop(ctx, ids)
+	for _, id := range ids {
+		err = cmp.Or(err, c.Process(id).MarkHold())
+	}
+	return err
+}
+
 // PlanSuccession describes a chip like this one on some of its hosts, whose jobs have greater ids than lastJob.
 func (c *Chip) PlanSuccession(hosts []int, lastJob uint64) (Succession, error) {
 	s, err := readSuccession(c.State)

@@ -57,10 +57,11 @@ func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 		return err
 	}
 	defer alone.Close()
+	var stopped []int // which must stay so until the chip has ended
 	s, err := readUnfinished(o.Into)
 	// Until the chip has been given up it can run on, and then an earlier salvage is out of date.
 	if errors.Is(err, os.ErrNotExist) || err == nil && slices.Contains(s.Ends, c.Name()) && !c.IsGivenUp(ctx) {
-		s, err = o.stopAndSave(ctx, c)
+		s, stopped, err = o.stopAndSave(ctx, c)
 	}
 	if err != nil {
 		return err
@@ -70,8 +71,11 @@ func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 		return err
 	}
 	defer contents.Close()
+	if err := c.CheckStopped(ctx, stopped); err != nil {
+		return err
+	}
 	if len(c.Hosts) == 0 {
-		err = o.replaceAlone(ctx, c, s, contents)
+		err = o.replaceAlone(ctx, c, s, stopped, contents)
 	} else if err = o.replaceOnHosts(ctx, c, s, contents); err != nil {
 		err = fmt.Errorf("%w; what was saved is in %s, and the same command goes on from there", err, o.Into)
 	}
@@ -82,9 +86,9 @@ func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 }
 
 // stopAndSave leaves the chip running if it fails.
-func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Succession, err error) {
+func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Succession, stopped []int, err error) {
 	if c.IsUnfilled() {
-		return s, errors.New("this chip has yet to get the files of one that was given up: give the same --into as then")
+		return s, nil, errors.New("this chip has yet to get the files of one that was given up: give the same --into as then")
 	}
 	again := isFolder(filepath.Join(o.Into, attemptsName)) || hostfile.Exists(filepath.Join(o.Into, unfinishedName))
 	losses, err := o.findLosses(ctx, c, again)
@@ -101,7 +105,7 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 		err = beginAttempt(o.Into)
 	}
 	if err != nil {
-		return s, err
+		return s, nil, err
 	}
 	defer func() {
 		if err != nil {
@@ -109,8 +113,8 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 		}
 	}()
 	o.Step("replaying what is left of the kernels' logs")
-	if err := c.Stop(losses.Instances...); err != nil { // so that nothing is confirmed which the salvage lacks
-		return s, err
+	if err := c.StopToSave(context.WithoutCancel(ctx), losses.Instances); err != nil { // so that nothing is confirmed which the salvage lacks
+		return s, nil, err
 	}
 	saved, err := salvage.CopyOut(ctx, c, o.Others, o.Into)
 	if err == nil {
@@ -128,13 +132,13 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 		s, err = c.PlanSuccession(losses.Survivors, saved.LastJobID)
 	}
 	if err != nil {
-		return s, err
+		return s, nil, err
 	}
 	if err := o.record(s); err != nil {
-		return s, err
+		return s, nil, err
 	}
 	_ = os.Remove(filepath.Join(o.Into, attemptsName)) // which stays if there were any
-	return s, nil
+	return s, losses.Instances, nil
 }
 
 // findLosses fails if there are none.
@@ -182,7 +186,7 @@ func (o Options) record(s chip.Succession) error {
 	return hostfile.Write(filepath.Join(o.Into, unfinishedName), text)
 }
 
-func (o Options) replaceAlone(ctx context.Context, c *chip.Chip, s chip.Succession, contents *backup.File) error {
+func (o Options) replaceAlone(ctx context.Context, c *chip.Chip, s chip.Succession, stopped []int, contents *backup.File) error {
 	if !slices.Contains(s.Ends, c.Name()) {
 		return o.errOtherChip()
 	}
@@ -193,6 +197,8 @@ func (o Options) replaceAlone(ctx context.Context, c *chip.Chip, s chip.Successi
 		return c.Exclusively(func() error {
 			if c.CheckUsable() == nil {
 				return errors.New("the chip has been started again")
+			} else if err := c.CheckStopped(ctx, stopped); err != nil {
+				return err
 			}
 			return c.SetStateAside()
 		})

@@ -186,6 +186,7 @@ func (h *host) giveUp(ctx context.Context, cause error) error {
 	if h.manyHosts() {
 		stands = fmt.Sprintf("resume it with `%s host --state %s` and the other flags that it had, such as --chip", h.old.path, h.dir)
 	}
+	_ = h.clearWork(wasUpName) // the copy may have filled the disk. discardWork tells of a failure
 	if h.wasUp() && h.old.run(ctx, nil, "up") == nil || !h.wasUp() && h.old.isRunning() {
 		stands = "it is up"
 	}

@@ -98,6 +98,15 @@ func (p Role) Hold() error { return hostfile.Touch(string(p) + ".held") }
 
 func (p Role) Held() bool { return hostfile.Exists(string(p) + ".held") }
 
+// MarkHold tells the present hold from any later one, since Hold empties the file. It needs no room on the disk.
+func (p Role) MarkHold() error { return os.Truncate(string(p)+".held", 1) }
+
+// HasMarkedHold reports whether the process has been held ever since MarkHold.
+func (p Role) HasMarkedHold() bool {
+	info, err := os.Stat(string(p) + ".held")
+	return err == nil && info.Size() > 0
+}
+
 func (p Role) Release() error { return hostfile.Remove(string(p) + ".held") }
 
 // SealMark is there if the instance's last process stopped cleanly.
