@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -13,7 +14,7 @@ import (
 	"rookery/internal/storage/hostfile"
 )
 
-// A lock keeper (package folder) belongs to no supervisor and to no session, so that it outlives whatever ends its folder's server.
+// A keeper (package folder) belongs to no supervisor and to no session, so that it outlives whatever ends its folder's server.
 
 type keeperBrief struct {
 	Chip    Brief
@@ -31,12 +32,32 @@ func keepLocks() error {
 	if err := readBrief(&brief); err != nil {
 		return err
 	}
-	c, heard := brief.Chip.Open(), time.Now()
-	brief.Keeping.Keep(os.NewFile(listenerFD, "the keeper's socket"), func() bool {
+	brief.Chip.Open().keep(brief.Keeping, os.NewFile(listenerFD, "the keeper's socket"))
+	return nil
+}
+
+func (c *Chip) launchFileKeepers(control *os.File) error {
+	return launchDetached([]string{process.FilesCommand, c.State}, os.DevNull, control, c.Brief())
+}
+
+// keepFiles is the life of the process that has the keepers of files.
+func keepFiles() error {
+	var brief Brief
+	if err := readBrief(&brief); err != nil {
+		return err
+	}
+	folder.KeepAll(os.NewFile(listenerFD, "the keepers' socket"), func(k folder.Keeping, listener *os.File) { brief.Open().keep(k, listener) })
+	return nil
+}
+
+func (c *Chip) keep(k folder.Keeping, listener *os.File) {
+	var heard time.Time
+	k.Keep(listener, func() bool {
+		heard = cmp.Or(heard, time.Now())
 		if hostfile.IsGone(c.State) || !c.IsOutside() && (!c.IsDescribed() || c.CheckSame() != nil) {
 			return false
 		}
-		wanted, err := c.askIfKept(brief.Keeping)
+		wanted, err := c.askIfKept(k)
 		if err == nil || !c.IsOutside() {
 			heard = time.Now()
 		} else if errors.Is(err, hostnet.ErrRefused) || c.isReplaced(context.Background()) { // no server can come back with this key
@@ -44,7 +65,6 @@ func keepLocks() error {
 		}
 		return wanted || err != nil && time.Since(heard) < backgroundPatience
 	})
-	return nil
 }
 
 func (c *Chip) askIfKept(k folder.Keeping) (bool, error) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rookery/internal/codec"
+	"rookery/internal/control/chip/process"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/replication/hostnet"
@@ -82,6 +83,8 @@ func (c *Chip) FolderConfig() folder.Config {
 	config.DatesChip, config.Clock = len(c.Hosts) < 2 && !c.IsOutside(), crc32.ChecksumIEEE([]byte(c.State))|1
 	if config.Account = c.folderAccount(); !c.IsTemporary() {
 		config.Ledgers, config.StartKeeper = c.ledgerFolder, c.startKeeper
+		config.StartFileKeeper, config.FileKeeperCommand = (&folder.SharedKeepers{Launch: c.launchFileKeepers}).Start, process.FilesCommand
+		config.IsDown = func() bool { return !c.IsOutside() && c.processes().IsDown() }
 	}
 	return config
 }

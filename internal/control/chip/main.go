@@ -14,7 +14,7 @@ import (
 // Main returns at once, unless this process was started as an instance, a supervisor, a folder server, a lock keeper, a rescuer or a trim: then it does
 // that work and exits. Call it first in main, or in TestMain.
 func Main() {
-	if len(os.Args) < 3 || !slices.Contains([]string{process.InstanceCommand, process.SupervisorCommand, process.FoldersCommand, process.LocksCommand, process.RescuerCommand, process.TrimCommand}, os.Args[1]) {
+	if len(os.Args) < 3 || !slices.Contains([]string{process.InstanceCommand, process.SupervisorCommand, process.FoldersCommand, process.LocksCommand, process.FilesCommand, process.RescuerCommand, process.TrimCommand}, os.Args[1]) {
 		return
 	}
 	// Linux has named it after the link that it was started by. The name is only for people.
@@ -29,6 +29,8 @@ func Main() {
 		err = serveFolders(state, rest)
 	case process.LocksCommand:
 		err = keepLocks()
+	case process.FilesCommand:
+		err = keepFiles()
 	case process.RescuerCommand:
 		err = serveRescues(state)
 	case process.TrimCommand:

@@ -89,9 +89,9 @@ type folder struct {
 	offers map[machine.Peer]*offer
 
 	// servers are in the order in which they came. The first serves.
-	servers                    []machine.Peer
-	privileged, bound, lingers bool
-	questions                  []*question
+	servers                           []machine.Peer
+	privileged, bound, lingers, keeps bool
+	questions                         []*question
 	// leftAt is when it was last reachable.
 	leftAt    int64
 	heartbeat heartbeat

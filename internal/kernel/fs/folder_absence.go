@@ -36,8 +36,10 @@ type absence struct {
 	kin map[uint32][]Volume
 	// kept says that the present server has locks which no job may want.
 	kept bool
-	// adrift has the removed files that the next server may have kept, and what is to be reported if it has not.
+	// adrift has the files with no name that the next server may have kept, and what is to be reported if it has not.
 	adrift map[node.Name][]blame
+	// inherited are the files that the present server has kept, until it can be told which of them are still open.
+	inherited []node.Name
 	// times is that of the present server, or of the last, for the next to go on with.
 	times foldermsg.Timeline
 }
@@ -139,6 +141,7 @@ func (g *gateway) beginCatchingUp(n *node.Node, f *folder) {
 	f.absence.missed = false
 	f.absence.catchingUp++
 	f.hold(n, slices.SortedFunc(maps.Keys(f.held), compareInodes))
+	f.closeInherited(n)
 	n.Spawn(&catchUp{folder: f})
 }
 
@@ -176,10 +179,7 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if f.absence.catchingUp--; f.absence.catchingUp == 0 && f.reachable() {
-		for _, b := range slices.Concat(inOrder(f.absence.adrift)...) {
-			g.report(b.mount, b.problem, "")
-		}
-		f.absence.adrift, f.absence.midCall = nil, nil
+		f.absence.midCall = nil
 		for _, program := range f.busy { // which this server holds by now
 			g.recordWriting(n, f, program, foldermsg.BeginsWriting)
 		}

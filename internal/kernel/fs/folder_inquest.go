@@ -263,12 +263,18 @@ func (g *gateway) forgetGivenUp(f *folder) {
 
 // wantsKept answers an AskIfKept. A server that has died may not have been missed yet.
 func (g *gateway) wantsKept(m foldermsg.AskIfKept) foldermsg.StillKept {
+	if m.OfFiles {
+		return foldermsg.StillKept{Wanted: slices.ContainsFunc(g.folders, func(f *folder) bool {
+			j := &f.journal
+			return j.name == m.Journal && j.ledgers == m.Ledgers && (len(f.held)+len(f.writers) > 0 || j.answered < j.last)
+		})}
+	}
 	for _, f := range g.folders {
 		if f.journal.name == m.Journal && f.journal.ledgers == m.Ledgers && len(f.servers) == 0 {
 			g.forgetGivenUp(f)
 		}
 	}
 	return foldermsg.StillKept{Wanted: slices.ContainsFunc(g.folders, func(f *folder) bool {
-		return f.journal.name == m.Journal && (len(f.absence.doubted)+len(f.absence.adrift) > 0 || len(f.servers) > 0 && f.journal.ledgers == m.Ledgers)
+		return f.journal.name == m.Journal && (len(f.absence.doubted) > 0 || len(f.servers) > 0 && f.journal.ledgers == m.Ledgers)
 	})}
 }

@@ -15,7 +15,7 @@ import (
 //
 // Invariant: that sharing never costs a job the file. The host's version replaces the chip's only together with its bytes.
 //
-// The descriptor goes with its server. That is a Problem unless the file is known to be the chip's alone, or the next server has Kept it.
+// The descriptor can be lost with its server. That is a Problem unless the file is known to be the chip's alone.
 
 // A sharing is what the gateway knows of the host's part in such a file.
 type sharing struct {
@@ -57,38 +57,58 @@ func (g *gateway) isShared(name node.Name) bool {
 	})
 }
 
-// releaseRemoved follows the loss of a server, and so of its descriptors. No path leads the next to a file with no name.
+// releaseRemoved follows the loss of a server. No path leads the next to a file with no name, so all depends on what that has kept.
 func (g *gateway) releaseRemoved(n *node.Node, f *folder) {
+	f.absence.inherited = nil
 	for _, name := range slices.SortedFunc(maps.Keys(f.held), compareInodes) {
 		file := g.files.Look(name)
-		if file == nil || file.released {
+		if file == nil || file.released || len(file.names) > 0 {
 			continue
 		}
-		if f.lingers && file.isTemporary() && file.sharing.users == foldermsg.HiddenUsers {
-			if f.absence.missed = true; f.absence.adrift == nil {
-				f.absence.adrift = map[node.Name][]blame{}
-			}
-			f.absence.adrift[name] = g.blamesIfShared(f, name, file.opens)
-			continue
-		}
-		if len(file.names) == 0 {
+		var blames []blame
+		if g.unanswered(file.sharing.removal) {
 			g.sever(f, name)
+		} else {
+			blames = g.blamesIfShared(f, name, file.opens)
 		}
-		if file.removed && !file.unfetched {
-			g.release(n, name)
+		if f.absence.adrift == nil {
+			f.absence.adrift = map[node.Name][]blame{}
 		}
+		f.absence.adrift[name] = blames
+	}
+	if !f.keeps {
+		g.takeKeptOpen(n, f, nil)
 	}
 }
 
-// takeRemoved is for the removed files that a new server holds. Guests may have closed them since.
-func (f *folder) takeRemoved(n *node.Node, kept []foldermsg.Handle) {
+// takeKeptOpen is for the files that a new server has from the last. It gives up the others that have no name.
+func (g *gateway) takeKeptOpen(n *node.Node, f *folder, kept []foldermsg.Handle) {
+	a := &f.absence
 	for _, handle := range kept {
-		delete(f.absence.adrift, fileOf(handle))
-		if file := gatewayPart.Of(n).files.Get(fileOf(handle)); file != nil {
-			file.sharing.keptIn = f.journal.term
+		name := fileOf(handle)
+		delete(a.adrift, name)
+		if file := g.files.Get(name); file != nil {
+			file.sharing.keptIn, file.sharing.severed = f.journal.term, file.sharing.severed && file.released
 		}
-		f.hold(n, []node.Name{fileOf(handle)})
+		a.inherited = append(a.inherited, name)
 	}
+	for _, name := range slices.SortedFunc(maps.Keys(a.adrift), compareInodes) {
+		for _, b := range a.adrift[name] {
+			g.report(b.mount, b.problem, "")
+		}
+		if file := g.files.Look(name); file != nil && !file.released && file.removed && !file.unfetched {
+			g.release(n, name)
+		}
+	}
+	if a.adrift = nil; f.reachable() {
+		f.closeInherited(n)
+	}
+}
+
+// closeInherited is for those that guests have closed since.
+func (f *folder) closeInherited(n *node.Node) {
+	f.hold(n, slices.DeleteFunc(f.absence.inherited, func(name node.Name) bool { return f.held[name] > 0 }))
+	f.absence.inherited = nil
 }
 
 // sever is for an open file with no name that no server holds.

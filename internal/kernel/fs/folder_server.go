@@ -239,8 +239,8 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		f.answer(m.Question, m.Errno, nil)
 	case foldermsg.ModeProbed:
 		f.answer(m.Question, 0, m.Refusal)
-	case foldermsg.KeptRemoved:
-		f.takeRemoved(n, m.Files)
+	case foldermsg.KeptOpen:
+		g.takeKeptOpen(n, f, m.Files)
 	case foldermsg.Kept:
 		g.takeKept(n, f, m.Files)
 	case foldermsg.Held:
@@ -287,6 +287,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 		j.ledgers, j.mixedThrough = m.Ledgers, j.term+uint64(len(f.servers))
 	}
 	f.servers, f.privileged, f.bound, f.lingers = append(f.servers, peer), m.Privileged, m.Bound, m.Lingers
+	f.keeps = m.Keeps
 	if f.noteServer(peer, m); len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
 		f.watch(n)
@@ -327,7 +328,9 @@ func (g *gateway) beginTerm(n *node.Node, f *folder) {
 		Journal: j.name, Term: j.term, SameLedgers: same, Synced: j.synced, Sent: j.everSent,
 		Date: n.Date(), Times: f.absence.times, Latest: g.timelinesOf(f.name.Account), KeepShift: same > 0 && f.keepsShift(),
 	})
-	f.tellLimits(n, nil)
+	if f.tellLimits(n, nil); !f.keeps {
+		g.takeKeptOpen(n, f, nil)
+	}
 	g.doubtKinsLocks(n, f)
 	f.followAgain(n)
 	g.checkViews(f)

@@ -43,7 +43,7 @@ func (u use) forJobs(have int) use {
 
 // What each thing takes at most.
 const (
-	// serverCost has its top, mounts, link, ledger, locker and watcher, and those with which it works on one file.
+	// serverCost has its top, mounts, link, ledger, locker, keepers and watcher, and those with which it works on one file.
 	serverCost = 16
 	// lockCost has the open file of one kind of lock, and its copy in the locker.
 	lockCost = 2

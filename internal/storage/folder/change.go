@@ -58,7 +58,9 @@ func (s *server) change(ctx context.Context, c foldermsg.Change) error {
 		defer func() { a.doomed.close() }()
 		a.Awaited = a.Awaited && !a.mayBeMade()
 		err := a.carryOut()
-		s.ledger.unlock()
+		if s.ledger.unlock(); err == nil {
+			err = s.tellKeeper(ctx)
+		}
 		if err != nil {
 			return err
 		}

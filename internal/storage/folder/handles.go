@@ -11,6 +11,8 @@ import (
 type handles struct {
 	generations[foldermsg.Handle]
 	open map[foldermsg.Handle]*heldFile
+	// changed has those of open that the keeper has yet to be told of, and those that have left it. It is nil if there are no keepers.
+	changed map[foldermsg.Handle]bool
 	// mapped counts those of open that guests have mapped.
 	mapped map[foldermsg.FileID]int
 	// mayPart has those of open that were held by a Layered name, and have not been copied up since.
@@ -31,6 +33,7 @@ type handles struct {
 type heldFile struct {
 	fd              int
 	id              foldermsg.FileID
+	found           status // when it came to be held
 	regular, mapped bool
 	immutable       bool // as the chip has been told
 	// These are as reportNameless has last found it.

@@ -22,10 +22,13 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 			return err
 		}
 	}
+	atOnce := false
 	for _, handle := range m.Closed {
-		if held := s.handles.open[handle]; held != nil && !held.regular {
+		held := s.handles.open[handle]
+		if held != nil && !held.regular {
 			s.keepFoothold(held.fd, ".")
 		}
+		atOnce = atOnce || held != nil && s.mustCloseAtOnce(held)
 		s.handles.release(handle)
 	}
 	s.follow(m)
@@ -62,6 +65,11 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		if _, diverted := s.ledger.diverted[target.Handle]; err != nil && !diverted { // the chip's version of that is not in the folder
 			answer.Unheld = append(answer.Unheld, foldermsg.Unheld{File: target.Handle, Errno: errnoOf(err)})
 		}
+	}
+	if err := s.tellKeeper(ctx); err != nil {
+		return err
+	} else if atOnce {
+		s.settleKeeper()
 	}
 	if looks != nil {
 		if err := s.report(ctx, looks); err != nil {
@@ -132,8 +140,9 @@ func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 		writer.close()
 		return unix.ENFILE
 	}
-	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped, immutable: f.immutable, writer: writer}
+	h.open[handle] = &heldFile{fd: fd, id: f.id, found: f.status, regular: f.isRegular(), mapped: mapped, immutable: f.immutable, writer: writer}
 	h.countMapped(h.open[handle], 1)
+	h.noteChanged(handle)
 	return nil
 }
 
@@ -147,6 +156,13 @@ func (h *handles) release(handle foldermsg.Handle) {
 	delete(h.open, handle)
 	delete(h.mayPart, handle)
 	h.countMapped(f, -1)
+	h.noteChanged(handle)
+}
+
+func (h *handles) noteChanged(handle foldermsg.Handle) {
+	if h.changed != nil {
+		h.changed[handle] = true
+	}
 }
 
 func (h *handles) countMapped(f *heldFile, more int) {

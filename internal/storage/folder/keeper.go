@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -14,13 +15,13 @@ import (
 	"rookery/internal/storage/hostfile"
 )
 
-// A lock keeper is a process that holds a folder's locker, so that its jobs' locks outlive the server, its host and `down`. The first
-// lock starts one. It listens beside the ledger, where each later server finds it. It gives that one the locker, and gets that one's in turn.
+// A keeper is in another process, and holds a folder's locker or its open files (kept_files.go), so that those outlive the server and
+// its host. The first lock or file starts one. It listens beside the ledger, where each later server finds it, and gives that one its load.
 //
-// Invariant: a server talks to a keeper, starts one, or changes a lock only while it has the ledger's lock. So one that has been
+// Invariant: a server comes to a keeper, starts one, or changes a lock only while it has the ledger's lock. So one that has been
 // replaced, and still has the same open files, can do no harm.
 
-// A Keeping says what a lock keeper is for.
+// A Keeping says what a keeper is for.
 type Keeping struct {
 	// Ledger is the stem of that one's files. Inode is that of the keeper's socket among them.
 	Ledger   string
@@ -29,8 +30,15 @@ type Keeping struct {
 	Question foldermsg.AskIfKept
 }
 
-// keeperSuffix ends the name of its socket.
-const keeperSuffix = ".locks"
+// These end the names of their sockets.
+const locksSuffix, filesSuffix = ".locks", ".files"
+
+func (k Keeping) socket() string {
+	if k.Question.OfFiles {
+		return k.Ledger + filesSuffix
+	}
+	return k.Ledger + locksSuffix
+}
 
 // keeperPoll is how often a keeper with no server asks whether it is still needed.
 const keeperPoll = 2 * time.Second
@@ -55,11 +63,13 @@ func atSocket(path string, use func(fd int, address unix.Sockaddr) error) (*os.F
 	return os.NewFile(uintptr(fd), path), nil
 }
 
-func (s *server) keeperSocket() string { return s.ledger.stem + keeperSuffix }
-
 // startKeeper returns the link to a new one, which has been given nothing yet.
-func (s *server) startKeeper() (*os.File, error) {
-	path := s.keeperSocket()
+func (s *server) startKeeper(ofFiles bool) (*os.File, error) {
+	k := Keeping{Ledger: s.ledger.stem, Account: s.folder.Account, Question: foldermsg.AskIfKept{Journal: s.ledger.journal, Ledgers: s.ledgersID(), OfFiles: ofFiles}}
+	path, start := k.socket(), s.config.StartKeeper
+	if ofFiles {
+		start = s.config.StartFileKeeper
+	}
 	os.Remove(path)
 	listener, err := atSocket(path, func(fd int, address unix.Sockaddr) error {
 		if err := unix.Bind(fd, address); err != nil {
@@ -73,8 +83,8 @@ func (s *server) startKeeper() (*os.File, error) {
 	defer listener.Close()
 	link, err := atSocket(path, unix.Connect)
 	if err == nil {
-		question := foldermsg.AskIfKept{Journal: s.ledger.journal, Ledgers: s.ledgersID()}
-		err = s.config.StartKeeper(Keeping{s.ledger.stem, inodeAt(path), s.folder.Account, question}, listener)
+		k.Inode = inodeAt(path)
+		err = start(k, listener)
 	}
 	if err != nil {
 		link.Close()
@@ -97,14 +107,14 @@ func (k Keeping) removeSocket() {
 	if err == nil {
 		defer turn.Close()
 	}
-	if (err == nil || errors.Is(err, unix.ENOENT)) && inodeAt(k.Ledger+keeperSuffix) == k.Inode {
-		os.Remove(k.Ledger + keeperSuffix)
+	if (err == nil || errors.Is(err, unix.ENOENT)) && inodeAt(k.socket()) == k.Inode {
+		os.Remove(k.socket())
 	}
 }
 
 // askKeeper returns the link to the folder's keeper and the locker that it has, or two nils. It waits for one that is paused.
 func (s *server) askKeeper(ctx context.Context) (link, shelf *os.File, _ error) {
-	link, err := atSocket(s.keeperSocket(), unix.Connect)
+	link, err := atSocket(s.ledger.stem+locksSuffix, unix.Connect)
 	if err != nil {
 		return nil, nil, nil
 	}
@@ -117,26 +127,50 @@ func (s *server) askKeeper(ctx context.Context) (link, shelf *os.File, _ error) 
 	return link, shelf, nil
 }
 
+// forever is for isReadable.
+const forever = -time.Millisecond
+
 func isReadable(f *os.File, within time.Duration) bool {
-	count, _ := unix.Poll([]unix.PollFd{{Fd: int32(f.Fd()), Events: unix.POLLIN}}, int(within.Milliseconds()))
+	count, _ := retryFor(func() (int, error) {
+		return unix.Poll([]unix.PollFd{{Fd: int32(f.Fd()), Events: unix.POLLIN}}, int(within.Milliseconds()))
+	})
 	return count > 0
 }
 
 func sendFile(link, f *os.File) error {
-	return unix.Sendmsg(int(link.Fd()), []byte{0}, unix.UnixRights(int(f.Fd())), nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	return sendDescriptors(link, []byte{0}, []int{int(f.Fd())}, unix.MSG_DONTWAIT)
 }
 
-// receiveFile does not wait. It fails with EAGAIN if there is no message yet, and otherwise only if the link has ended.
-func receiveFile(link *os.File) (*os.File, error) {
-	control := make([]byte, unix.CmsgSpace(4))
-	_, size, _, _, err := unix.Recvmsg(int(link.Fd()), make([]byte, 1), control, unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC)
-	if err != nil {
-		return nil, err
+func sendDescriptors(link *os.File, text []byte, fds []int, flags int) error {
+	var rights []byte
+	if len(fds) > 0 {
+		rights = unix.UnixRights(fds...)
 	}
-	if fds := descriptorsOf(control[:size]); len(fds) == 1 {
+	return retry(func() error { return unix.Sendmsg(int(link.Fd()), text, rights, nil, flags|unix.MSG_NOSIGNAL) })
+}
+
+// receiveDescriptors does not wait. It fails with EAGAIN if there is no message yet, and otherwise only if the link has ended.
+func receiveDescriptors(link *os.File, text []byte, most int) (size int, fds []int, _ error) {
+	control := make([]byte, unix.CmsgSpace(4*most))
+	size, controlSize, _, _, err := unix.Recvmsg(int(link.Fd()), text, control, unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC)
+	if err == unix.ECONNRESET { // the other end has left a message unread, and its own are still here
+		return receiveDescriptors(link, text, most)
+	} else if err != nil {
+		return 0, nil, err
+	} else if size == 0 {
+		return 0, nil, net.ErrClosed
+	}
+	return size, descriptorsOf(control[:controlSize]), nil
+}
+
+// receiveFile fails as receiveDescriptors does.
+func receiveFile(link *os.File) (*os.File, error) {
+	_, fds, err := receiveDescriptors(link, make([]byte, 1), 1)
+	if len(fds) == 1 {
 		return os.NewFile(uintptr(fds[0]), "locker"), nil
 	}
-	return nil, net.ErrClosed
+	closeAll(fds)
+	return nil, cmp.Or(err, net.ErrClosed)
 }
 
 func descriptorsOf(control []byte) (fds []int) {
@@ -148,15 +182,28 @@ func descriptorsOf(control []byte) (fds []int) {
 
 type keeper struct {
 	listener *os.File
-	// link is to the latest server, and shelf is the end of its locker that has the messages. Either may be nil.
-	link, shelf *os.File
+	// link is to the latest server, or nil.
+	link *os.File
+	load load
 }
 
-// Keep is the life of a lock keeper. It ends when it has no server, and either no lock or none that isWanted.
+// A load is what a keeper holds.
+type load interface {
+	// hear takes in one message of the server's. It fails as receiveDescriptors does.
+	hear(link *os.File) error
+	handOver(link *os.File) error
+	isEmpty() bool
+	close()
+}
+
+// Keep is the life of a keeper. It ends when it has no server, and either holds nothing or nothing that isWanted.
 func (k Keeping) Keep(listener *os.File, isWanted func() bool) {
-	p := &keeper{listener: listener}
+	p := &keeper{listener: listener, load: new(keptShelf)}
+	if k.Question.OfFiles {
+		p.load = &keptFiles{fds: map[foldermsg.Handle]int{}}
+	}
 	defer func() {
-		p.shelf.Close()
+		p.load.close()
 		k.removeSocket()
 		listener.Close()
 	}()
@@ -164,14 +211,15 @@ func (k Keeping) Keep(listener *os.File, isWanted func() bool) {
 	var verdict chan bool // while the question is open
 	for askAt := time.Now(); ; {
 		if p.link != nil {
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(p.link.Fd()), Events: unix.POLLIN}, {Fd: int32(listener.Fd()), Events: unix.POLLIN}}, -1)
-			if p.hear(); isReadable(listener, 0) {
+			both := []unix.PollFd{{Fd: int32(p.link.Fd()), Events: unix.POLLIN}, {Fd: int32(listener.Fd()), Events: unix.POLLIN}}
+			_, _ = unix.Poll(both, -1)
+			if p.hear(); both[1].Revents != 0 {
 				p.admit()
 			}
 			verdict, askAt = nil, time.Now().Add(keeperPoll)
 			continue
 		}
-		if p.isEmpty() {
+		if p.load.isEmpty() || k.Question.OfFiles && inodeAt(k.socket()) != k.Inode { // a server has done without it
 			return
 		} else if isReadable(listener, keeperPoll/10) {
 			p.admit()
@@ -202,7 +250,7 @@ func (p *keeper) admit() {
 	next := p.accept()
 	p.hear()
 	p.link.Close()
-	if p.link = next; next != nil && (p.shelf == nil || sendFile(next, p.shelf) != nil) {
+	if p.link = next; next != nil && p.load.handOver(next) != nil {
 		next.Close()
 		p.link = nil
 	}
@@ -211,24 +259,40 @@ func (p *keeper) admit() {
 // hear takes in all that the server has sent.
 func (p *keeper) hear() {
 	for p.link != nil {
-		shelf, err := receiveFile(p.link)
-		switch err {
-		case nil:
-			p.shelf.Close()
-			p.shelf = shelf
-		case unix.EAGAIN:
+		if err := p.load.hear(p.link); err == unix.EAGAIN {
 			return
-		default:
+		} else if err != nil {
 			p.link.Close()
 			p.link = nil
 		}
 	}
 }
 
-func (p *keeper) isEmpty() bool {
-	if p.shelf == nil {
+// A keptShelf has the end of the latest server's locker that has the messages, or nil.
+type keptShelf struct{ shelf *os.File }
+
+func (k *keptShelf) hear(link *os.File) error {
+	shelf, err := receiveFile(link)
+	if err == nil {
+		k.close()
+		k.shelf = shelf
+	}
+	return err
+}
+
+func (k *keptShelf) handOver(link *os.File) error {
+	if k.shelf == nil {
+		return os.ErrNotExist
+	}
+	return sendFile(link, k.shelf)
+}
+
+func (k *keptShelf) isEmpty() bool {
+	if k.shelf == nil {
 		return true
 	}
-	bytes, err := unix.IoctlGetInt(int(p.shelf.Fd()), unix.SIOCINQ)
+	bytes, err := unix.IoctlGetInt(int(k.shelf.Fd()), unix.SIOCINQ)
 	return err == nil && bytes == 0
 }
+
+func (k *keptShelf) close() { k.shelf.Close() }

@@ -38,8 +38,6 @@ type keptLock struct {
 	Flocked, Ranged, Writable bool
 	Flock                     int16
 	Ranges                    []foldermsg.Range
-	// Removed says that it is no lock, but one of server.removed.
-	Removed bool
 
 	fds []int
 }
@@ -81,11 +79,7 @@ func (k *locker) close() {
 
 // readShelf returns new descriptors of what another server has left in its locker. A later message's lock replaces an earlier one's.
 func readShelf(shelf *os.File) []keptLock {
-	type key struct {
-		handle  foldermsg.Handle
-		removed bool
-	}
-	latest := map[key]keptLock{}
+	latest := map[foldermsg.Handle]keptLock{}
 	text, control := make([]byte, 1<<20), make([]byte, unix.CmsgSpace(2*4*locksInMessage))
 	for err := unix.SetsockoptInt(int(shelf.Fd()), unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0); err == nil; {
 		size, controlSize, _, _, err := unix.Recvmsg(int(shelf.Fd()), text, control, unix.MSG_PEEK|unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC)
@@ -96,13 +90,13 @@ func readShelf(shelf *os.File) []keptLock {
 		var locks []keptLock
 		_ = gob.NewDecoder(bytes.NewReader(text[:size])).Decode(&locks) // or else there are none
 		for _, l := range locks {
-			count := countOf(l.Flocked, l.Ranged, l.Removed)
+			count := countOf(l.Flocked, l.Ranged)
 			if count > len(fds) {
 				break
 			}
 			l.fds, fds = fds[:count], fds[count:]
-			closeAll(latest[key{l.Handle, l.Removed}].fds)
-			latest[key{l.Handle, l.Removed}] = l
+			closeAll(latest[l.Handle].fds)
+			latest[l.Handle] = l
 		}
 		closeAll(fds)
 	}
@@ -162,20 +156,17 @@ func (s *server) saveLocks() {
 		}
 		locks = append(locks, kept)
 	}
-	for handle, fd := range s.removed {
-		locks = append(locks, keptLock{Handle: handle, Removed: true, fds: []int{fd}})
-	}
 	s.locker.publish(locks)
 }
 
 // keepLocks is saveLocks, and starts a keeper if one is needed. It needs the ledger's lock.
 func (s *server) keepLocks() {
-	if s.locker == nil && s.config.StartKeeper != nil && len(s.locks)+len(s.removed) > 0 {
+	if s.locker == nil && s.config.StartKeeper != nil && len(s.locks) > 0 {
 		s.locker = newLocker()
 	}
 	if s.saveLocks(); s.locker.needsKeeper() {
 		s.locker.startedAt = time.Now()
-		link, _ := s.startKeeper() // or else the next poll tries again
+		link, _ := s.startKeeper(false) // or else the next poll tries again
 		s.locker.giveTo(link)
 	}
 }
@@ -204,10 +195,11 @@ func (s *server) withLedger(ctx context.Context, change func()) error {
 	return err
 }
 
-// mendKeeper replaces one that has been killed.
-func (s *server) mendKeeper(ctx context.Context) error {
-	if !s.serving || !s.locker.needsKeeper() {
-		return nil
+// mendKeepers replaces those that have been killed.
+func (s *server) mendKeepers(ctx context.Context) error {
+	s.hearKeeper(0)
+	if err := s.tellKeeper(ctx); err != nil || !s.serving || !s.locker.needsKeeper() {
+		return err
 	}
 	return s.withLedger(ctx, s.keepLocks)
 }
@@ -236,11 +228,6 @@ func (s *server) claimLocks(ctx context.Context) error {
 }
 
 func (s *server) takeKept(kept keptLock) {
-	if kept.Removed {
-		s.keepRemoved(kept.Handle, kept.fds[0])
-		closeAll(kept.fds)
-		return
-	}
 	l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable, since: kept.Since, top: kept.Top, taken: lockCost * len(kept.fds)}
 	descriptorsTaken.Add(int64(l.taken)) // whatever the ceiling, since they are open already
 	if kept.Flocked {
@@ -258,16 +245,13 @@ func (s *server) offerLocks(ctx context.Context, m foldermsg.Serving) error {
 	if m.Journal != s.locksJournal || hasKeepers && m.Term != s.locksTerm+1 { // another server may have had the same open files since
 		s.leaveLocks()
 	}
-	if s.locksJournal, s.locksTerm = m.Journal, m.Term; hasKeepers && s.locker == nil && len(s.locks)+len(s.removed) == 0 {
+	if s.locksJournal, s.locksTerm = m.Journal, m.Term; hasKeepers && s.locker == nil && len(s.locks) == 0 {
 		if err := s.claimLocks(ctx); err != nil {
 			return err
 		}
 	}
 	// In a copy of the folder, the same Handles stand for other files.
-	if err := s.endLocks(ctx, func(l *lockedFile) bool { return l.top != s.top.id }); err != nil {
-		return err
-	}
-	if err := s.holdRemoved(ctx); err != nil || len(s.locks) == 0 {
+	if err := s.endLocks(ctx, func(l *lockedFile) bool { return l.top != s.top.id }); err != nil || len(s.locks) == 0 {
 		return err
 	}
 	var kept foldermsg.Kept
@@ -309,5 +293,4 @@ func (s *server) leaveLocks() {
 	}
 	clear(s.locks)
 	s.noteRanged()
-	s.dropAllRemoved()
 }

@@ -37,6 +37,11 @@ type Config struct {
 	Ledgers func() (string, error)
 	// StartKeeper starts a process that calls Keep with a copy of the socket. It is nil if Ledgers is.
 	StartKeeper func(k Keeping, listener *os.File) error
+	// StartFileKeeper is the same for a keeper of files, whose process has FileKeeperCommand as its first argument.
+	StartFileKeeper   func(k Keeping, listener *os.File) error
+	FileKeeperCommand string
+	// IsDown, if it is set, reports whether the chip has been stopped on purpose.
+	IsDown func() bool
 	// Linger is for how long a server goes on once no job has its folder, unless many others follow it. If it is 0, a server ends with its last Share.
 	Linger time.Duration
 	// Supervised says that another process takes the place of this one when it dies, though it has no client.
@@ -360,7 +365,7 @@ func (p *Pool) startLocked(folder foldermsg.Folder, top file, mounts *mountTable
 		pool: p, config: p.config, folder: folder, top: top, mounts: mounts, systems: known, life: ctx, stop: stop, dirty: newDirtySet(),
 		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
 		xattrs: map[foldermsg.FileID]image.Xattrs{},
-		locks:  map[foldermsg.Handle]*lockedFile{}, removed: map[foldermsg.Handle]int{},
+		locks:  map[foldermsg.Handle]*lockedFile{},
 	}
 	s.config.Contents = s.config.Contents.ForServer()
 	p.servers[folder] = s

@@ -90,8 +90,7 @@ type server struct {
 	ledger     *ledger
 	dirty      *dirtySet
 	refuge     string
-	// locks outlast a session, and so do the descriptors of some removed files. Their Handles are those of locksJournal.
-	removed      map[foldermsg.Handle]int
+	// locks outlast a session. Their Handles are those of locksJournal.
 	locks        map[foldermsg.Handle]*lockedFile
 	locker       *locker // or nil
 	locksTerm    uint64
@@ -122,6 +121,7 @@ type session struct {
 	fetches       int                             // since it was last idle
 	idleAt        int64                           // when that was
 	handles       handles
+	keeper        fileKeeper
 	views         map[foldermsg.FileID]*view
 	packs         map[image.Hash]bool // see hasCopy
 	secured       map[image.Hash]bool // under the present hold
@@ -215,12 +215,15 @@ func (s *server) endSession(ctx context.Context, goesOn bool) (err error) {
 		s.leaveLocks()
 	}
 	heard := s.link.Close() == nil && ctx.Err() != nil
+	// One that lingers is not ended by its jobs, so changes may be on their way to it. Only the ledger shows that it has not made those.
+	isLast := s.idle && !s.outlived || heard && s.config.Linger == 0 && s.synced == s.applied && s.synced >= s.sentBefore
+	isDown := s.config.IsDown != nil && s.config.IsDown() // so the disk must be free to be unmounted
+	s.leaveFiles(func(held *heldFile) bool { return !isLast && (!isDown || held.users == foldermsg.HiddenUsers) })
 	s.endHolds()
 	s.handles.close()
 	go s.watcher.close() // Linux takes milliseconds over that
 	if s.serving {
-		// One that lingers is not ended by its jobs, so changes may be on their way to it. Only the ledger shows that it has not made those.
-		if s.idle && !s.outlived || heard && s.config.Linger == 0 && s.synced == s.applied && s.synced >= s.sentBefore {
+		if isLast {
 			s.ledger.remove()
 		}
 		s.ledger.close()
@@ -298,7 +301,8 @@ func (s *server) converse(ctx context.Context) error {
 	arrivals := listen(ctx, s.link)
 	s.offered = s.config.Now()
 	err := s.send(ctx, foldermsg.Serve{
-		Folder: s.folder, Privileged: self().privileged, Bound: s.isBound(), Lingers: s.config.Supervised, Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
+		Folder: s.folder, Privileged: self().privileged, Bound: s.isBound(), Lingers: s.config.Supervised, Keeps: s.config.StartFileKeeper != nil,
+		Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
 	})
 	if err == nil && !s.isResting() {
 		s.noteMounts()
@@ -385,7 +389,7 @@ func (s *server) releaseAfterWaiting(ctx context.Context, arrivals <-chan arriva
 }
 
 func (s *server) poll(ctx context.Context) error {
-	if err := s.mendKeeper(ctx); err != nil || s.idle {
+	if err := s.mendKeepers(ctx); err != nil || s.idle {
 		return err
 	}
 	if err := s.reportEvents(ctx); err != nil { // first, since they come in the host's order
@@ -516,7 +520,6 @@ func (s *server) serve(ctx context.Context, request any) error {
 	case foldermsg.Lock:
 		return s.lock(ctx, m)
 	case foldermsg.Hold:
-		s.dropRemoved(m.Closed)
 		return s.hold(ctx, m)
 	case foldermsg.Probe:
 		if m.Parts {
@@ -572,6 +575,9 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	if err := s.setClock(ctx, foldermsg.Date{Now: m.Date, KeepShift: m.KeepShift, Latest: m.Latest}, s.offered); err != nil {
 		return err
 	}
+	if err := s.claimFiles(ctx, m); err != nil {
+		return err
+	}
 	return s.offerLocks(ctx, m)
 }
 
@@ -600,7 +606,8 @@ func (s *server) becomeIdle() {
 	s.dropViews()
 	s.forgetOldCopies()
 	s.handles.close()
-	if s.dropAllRemoved(); len(s.locks) == 0 {
+	_ = s.sendChanged() // or else it has gone, or is paused
+	if s.settleKeeper(); len(s.locks) == 0 {
 		s.leaveLocks() // which ends the keeper
 	}
 	clear(s.ledger.views)

@@ -2,8 +2,6 @@ package folder
 
 import (
 	"bytes"
-	"context"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,53 +13,7 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 )
 
-// No path leads a later server to a file with no name, which matters only if a program on the host uses it too. See journal/who-won.md.
-// Where Linux cannot tell that, the file's descriptor is kept as the locks are.
-
-// keepRemoved may fail, which the chip reports if the server is then lost.
-func (s *server) keepRemoved(handle foldermsg.Handle, fd int) {
-	if _, kept := s.removed[handle]; kept {
-		return
-	} else if !forLocks.forJobs(len(s.removed)).take(lockCost) {
-		return
-	}
-	if fd, err := duplicate(fd); err == nil {
-		s.removed[handle] = fd
-	} else {
-		giveBack(lockCost)
-	}
-}
-
-func (s *server) dropRemoved(handles []foldermsg.Handle) {
-	before := len(s.removed)
-	for _, handle := range handles {
-		if fd, kept := s.removed[handle]; kept {
-			unix.Close(fd)
-			giveBack(lockCost)
-			delete(s.removed, handle)
-		}
-	}
-	if len(s.removed) < before {
-		s.saveLocks()
-	}
-}
-
-func (s *server) dropAllRemoved() { s.dropRemoved(slices.Collect(maps.Keys(s.removed))) }
-
-// holdRemoved begins a term.
-func (s *server) holdRemoved(ctx context.Context) error {
-	var held []foldermsg.Handle
-	for handle, fd := range s.removed {
-		st, _ := s.systems.stat(fd, "") // FUSE may refuse that for a removed file, as it did to the last server
-		if s.handles.hold(handle, file{fd: fd, status: st}, false) == nil {
-			held = append(held, handle)
-		}
-	}
-	if held == nil {
-		return nil
-	}
-	return s.send(ctx, foldermsg.KeptRemoved{Files: held})
-}
+// If its keeper is lost too, no later server has a file with no name. That matters only if a program on the host uses it too. See journal/who-won.md.
 
 // usersOf tells who else has a regular file open. Unless it is thorough, it neither waits nor searches, and more often cannot tell.
 func (s *server) usersOf(handle foldermsg.Handle, f file, thorough bool) foldermsg.Users {
@@ -91,7 +43,7 @@ func (s *server) usersOf(handle foldermsg.Handle, f file, thorough bool) folderm
 		return foldermsg.NoUsers
 	case err == unix.EAGAIN && on.local && !syncing && len(own) < 2:
 		return foldermsg.SomeUsers
-	case thorough && isShownInProc(f.id, shownPath(f)):
+	case thorough && s.isShownInProc(f.id, shownPath(f)):
 		return foldermsg.SomeUsers
 	case thorough && err == nil && on.local:
 		return foldermsg.NoUsers
@@ -125,7 +77,7 @@ func shownPath(f file) string {
 
 // isShownInProc reports whether another process that this one may inspect has a file open or mapped, at a path with some ending.
 // It goes by that first, since any other file may be on a mount that hangs.
-func isShownInProc(id foldermsg.FileID, ending string) bool {
+func (s *server) isShownInProc(id foldermsg.FileID, ending string) bool {
 	number := []byte(" " + strconv.FormatUint(id.Inode, 10) + " ")
 	me, _ := filepath.EvalSymlinks("/proc/self")
 	processes, _ := filepath.Glob("/proc/[0-9]*")
@@ -139,8 +91,14 @@ func isShownInProc(id foldermsg.FileID, ending string) bool {
 				return true
 			}
 		}
-		return len(descriptorsIn(process, id, ending)) > 0
+		return len(descriptorsIn(process, id, ending)) > 0 && !s.isFileKeeper(process)
 	})
+}
+
+func (s *server) isFileKeeper(process string) bool {
+	line, _ := os.ReadFile(process + "/cmdline") // or else it has ended
+	words := strings.Split(string(line), "\x00")
+	return s.config.FileKeeperCommand != "" && len(words) > 1 && words[1] == s.config.FileKeeperCommand
 }
 
 // descriptorsIn returns the links in /proc by which the processes that match a pattern have such a file open.
@@ -159,6 +117,9 @@ func (a *attempt) watchUsers(t foldermsg.Target, p place) (after func()) {
 		return func() {}
 	}
 	held, local := a.handles.open[t.Handle], a.systems.of(p.found).local
+	if !local || p.found.size() >= roomyFile {
+		a.settleKeeper()
+	}
 	thorough := held != nil || !a.Awaited // a new server has yet to hear what is open
 	var f file
 	if thorough || local {
@@ -173,10 +134,6 @@ func (a *attempt) watchUsers(t foldermsg.Target, p place) (after func()) {
 	if thorough && f.exists() { // for the next server, if this one dies in the call
 		look()
 		a.intent.Users = a.result.Users
-		if held != nil && a.result.Users == foldermsg.HiddenUsers {
-			a.keepRemoved(t.Handle, f.fd)
-			a.keepLocks()
-		}
 	}
 	if !local { // on NFS, a removed file that is open keeps its directory
 		f.close()
@@ -209,7 +166,7 @@ func (a *attempt) recallUsers() {
 	}
 	a.result.Users = a.earlier.Users
 	for _, last := range []string{t.Path, a.ledger.witness()} {
-		if isShownInProc(a.expected(t).ID, "/"+filepath.Base(last)+" (deleted)") {
+		if a.isShownInProc(a.expected(t).ID, "/"+filepath.Base(last)+" (deleted)") {
 			a.result.Users = foldermsg.SomeUsers
 		}
 	}

@@ -27,7 +27,7 @@
 //	ModeProbed           <-    ProbeMode
 //	Synced               <-    Sync
 //	Listing, Synced      ->    also unasked
-//	Written, Kept        ->    only unasked, as are KeptRemoved, CopiedUp and Restless
+//	Written, Kept        ->    only unasked, as are KeptOpen, CopiedUp and Restless
 //	                     <-    Guard, before a job's first Check
 //	                     <-    Idle, when the last job has let go of the folder
 //
@@ -87,7 +87,8 @@
 // A guest's open waits for Held, and starts again if that has ESTALE for it. An awaited Create of a regular file counts as its Hold.
 // An open for reading of a file that the server has Retained waits for nothing, and its Hold comes only if it stays open.
 // So a file that the host renames or removes, or whose mode forbids writing, stays the file of a guest that has it open, as on Linux.
-// A chdir waits likewise, and a watch has its file Watched. The next server searches for none of those: what has left its path is ESTALE, and a change of it cannot be made.
+// A chdir waits likewise, and a watch has its file Watched. The next server has what was held, if it says so by KeptOpen.
+// It searches for no other: what has left its path is ESTALE, and a change of it cannot be made.
 // For a second the server also keeps one of each new version that it reports, so that an open can catch a file that is replaced all the time.
 // It never sets a set-id bit, other than the one that a directory has or inherits, and gives a Note instead.
 //

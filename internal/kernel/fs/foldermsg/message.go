@@ -109,6 +109,8 @@ type Serve struct {
 	Bound bool
 	// Lingers says that it stays when its clients have gone, and that another takes its place if it dies.
 	Lingers bool
+	// Keeps says that what it holds may outlast it: see KeptOpen.
+	Keeps bool
 	// Ledgers is the directory in which it records the changes that it makes, or zero.
 	Ledgers FileID
 	// Top is the directory that it has. StandsIn says that the Folder was named for another, or by another user or machine.
@@ -452,10 +454,12 @@ type KeptFile struct {
 	Since uint64
 }
 
-// AskIfKept is the only message of an attachment, from the process that keeps a lost server's locks. Ledgers are as in that one's Serve.
+// AskIfKept is the only message of an attachment, from the process that keeps a lost server's locks or files. Ledgers are as in that one's Serve.
 type AskIfKept struct {
 	Journal uint64
 	Ledgers FileID
+	// OfFiles says that it keeps the files that are held, and not the locks.
+	OfFiles bool
 }
 
 // StillKept answers it.
