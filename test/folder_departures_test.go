@@ -47,7 +47,7 @@ func TestARemovedFileThatIsSharedDoesNotOutlastItsServerInSilence(t *testing.T) 
 			sh.do(":")
 			sh.do("rm a; sync .")
 			sh.do(":")
-			m.killServer(sh)
+			m.killServerAndKeeper(sh, dir)
 			expect(t, "the file", sh.do("echo 2 >&4; cat <&5"), "1\n2\n")
 			if flags == closed {
 				sh.exits(0)

@@ -55,7 +55,7 @@ func TestALostServerIsNoProblemForAJobWhoseOpenFileHasAName(t *testing.T) {
 	outer := m.shell(t, "--dir", dir)
 	outer.enter("mv d/f e/g; exec 4<e/g\n")
 	outer.do(":")
-	m.killServer(inner)
+	m.killServerAndKeeper(inner, dir)
 	inner.do(":")
 	inner.exits(125, "lost its name and then the folder's server")
 	onHost(t, dir, "echo y >>e/g")

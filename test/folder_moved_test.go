@@ -39,6 +39,7 @@ func TestADirectoryMovesWhileItsFolderIsOutOfReach(t *testing.T) {
 	sh.enter("cd d\n")
 	sh.do(":")
 	sh.kill()
+	killFileKeeper(t, dir)
 	onHost(t, dir, "mkdir new; mv d new")
 	m.attach(sh)
 	said := sh.do("fails cat a 2>&1; fails ls 2>&1; fails touch b 2>&1")

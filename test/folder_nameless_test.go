@@ -48,7 +48,7 @@ func TestTheUsersOfARemovedFileAreKnownAtOnce(t *testing.T) {
 	for _, s := range stories {
 		s.done()
 	}
-	m.killServer(stories[0].shell)
+	m.killServerAndKeeper(stories[0].shell, stories[0].dir)
 	for _, s := range stories {
 		t.Log(s.removal, s.shared)
 		expect(t, "the file", s.do("echo 2 >&4; cat <&5"), "1\n2\n")
@@ -94,6 +94,7 @@ func TestAnOpenFileIsRemovedWhileThereIsNoServer(t *testing.T) {
 			sh.enter("exec 5<d/a\n")
 			sh.do("cat <&5")
 			sh.kill()
+			killFileKeeper(t, dir)
 			onHost(t, dir, "echo 2 >>d/a; "+removal)
 			m.attach(sh)
 			sh.do("cat <&5")
@@ -122,7 +123,8 @@ func TestAnotherUsersRemovedFileDoesNotOutlastItsServerInSilence(t *testing.T) {
 				trap './rookery down --state chip' EXIT
 				{
 					until ` + c.killsIf + `; do sleep 0.01; done
-					kill -9 $(./rookery status --state chip --json | grep -o '"folder_server": *[0-9]*' | grep -om1 '[0-9]*$')
+					server=$(./rookery status --state chip --json | grep -o '"folder_server": *[0-9]*' | grep -om1 '[0-9]*$')
+					kill -STOP $server; kill -9 $(cat /proc/$server/task/*/children) $server # with its keeper
 				} | ./rookery exec --state chip --dir p ./remover >said || status=$?
 				echo ended; exit ${status-0}`
 			job := begin(t, in(dir, exec.CommandContext(within(t, 1), "setpriv", "--reuid", "4321", "--regid", "4321", "--clear-groups", "sh", "-ec", script)))
@@ -150,6 +152,7 @@ func TestALastWriteToARemovedFileIsNotLostInSilence(t *testing.T) {
 			sh.send("mkfifo /tmp/go; exec 4>>a; rm a; echo ready; read x </tmp/go; echo late >&4; exec 4>&-; : >/tmp/done")
 			sh.await("ready")
 			m.pauseServer(sh)
+			killFileKeeper(t, dir)
 			m.job(t, "echo >/tmp/go").ends(0)
 			waitUntil(t, "the job has written, or was too late and waits", func() bool {
 				return m.job(t, "echo /tmp/d[o]ne").ends(0) == "/tmp/done\n" || m.listing(sh).State == "blocked"

@@ -75,6 +75,9 @@ func TestAHiddenUserOfATemporaryFileIsNotCutOffInSilence(t *testing.T) {
 			sh.do("echo " + line + " >&4")
 		}
 		if m.clientServes {
+			expect(t, "what the host reads", read(), "1\n2\n")
+			m.killServerAndKeeper(sh, dir)
+			sh.do(":")
 			sh.exits(125, "both had a file open", dir+"/a")
 			return
 		}

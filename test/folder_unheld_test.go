@@ -17,7 +17,7 @@ func rescued(t *testing.T, said *transcript) string {
 	return onHost(t, "/", "cat "+found[1]+"; rm -r "+found[2])
 }
 
-// No server sees the move, and none searches. The new place is in a directory that no job has listed.
+// Its keeper is lost too. No server sees the move, and none searches. The new place is in a directory that no job has listed.
 func TestAnOpenFileThatMovesAsItsServerDiesIsNamed(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ open, use, kept string }{
@@ -33,6 +33,7 @@ func TestAnOpenFileThatMovesAsItsServerDiesIsNamed(t *testing.T) {
 			sh.enter(c.open + "\n")
 			sh.do(":")
 			m.pauseServer(sh)
+			killFileKeeper(t, dir)
 			before := onHost(t, dir, "mkdir d; mv log d; : >log; chmod 600 log; cat d/log")
 			m.killServer(sh)
 			sh.do(c.use)
@@ -56,6 +57,7 @@ func TestAWriteThatNeedsAFileWhichMovedAsItsServerDiedFails(t *testing.T) {
 	sh.send(`mkfifo /tmp/go; perl -e '$| = 1; sysopen F, "f", 1; print "ready\n"; open G, "/tmp/go"; print syswrite(F, "J") || $!, "\n"'`)
 	sh.await("ready")
 	m.pauseServer(sh)
+	killFileKeeper(t, dir)
 	onHost(t, dir, "mkdir -p a/b; mv f a/b")
 	m.job(t, ": >/tmp/go; until grep -qs '(perl) [SD]' /proc/*/stat; do :; done").ends(0)
 	m.killServer(sh)

@@ -154,6 +154,9 @@ const (
 	ERESTART_RESTARTBLOCK Errno = 516
 )
 
+// ENOSTORE ends a call that needs a file which does not fit in the store. No guest sees it, since its job is killed.
+const ENOSTORE Errno = 540
+
 // Restarts reports whether it is one of the first three.
 func (e Errno) Restarts() bool { return e >= ERESTARTSYS && e <= ERESTARTNOHAND }
 
@@ -292,6 +295,7 @@ var errnoNames = [...]string{
 	ERESTARTSYS:     "ERESTARTSYS",
 	ERESTARTNOINTR:  "ERESTARTNOINTR",
 	ERESTARTNOHAND:  "ERESTARTNOHAND",
+	ENOSTORE:        "no room in the store",
 }
 
 func (e Errno) Error() string {

@@ -325,6 +325,10 @@ func (e evict) Deliver(n *node.Node, _ node.ID) {
 // explainFailure tells a job, once on each kernel, that a call or a store has failed because the pool is dry or the disk is full.
 func explainFailure(t *proc.Thread, what string, err error) {
 	n, account := t.Task.Node, t.Process.Account
+	if err == abi.ENOSTORE {
+		job.StopForStore(n, t.Process.Job)
+		t.Process.Condemn()
+	}
 	if err != abi.ENOSPC && err != abi.ENOMEM || account.ToldOfDryPool {
 		return
 	}

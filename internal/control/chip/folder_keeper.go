@@ -36,8 +36,8 @@ func keepLocks() error {
 	return nil
 }
 
-func (c *Chip) launchFileKeepers(control *os.File) error {
-	return launchDetached([]string{process.FilesCommand, c.State}, os.DevNull, control, c.Brief())
+func (c *Chip) launchFileKeepers(ledgers string, control *os.File) error {
+	return launchDetached([]string{process.FilesCommand, ledgers}, os.DevNull, control, c.Brief())
 }
 
 // keepFiles is the life of the process that has the keepers of files.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/replication/hostnet"
@@ -102,12 +103,31 @@ func (s recordShelf) put(name string, text []byte, durability hostnet.Durability
 func (s *folderService) forgetFolder(f foldermsg.Folder, failure error) {
 	defer s.nudge()
 	if failure != nil && !errors.As(failure, new(folder.GoneError)) {
-		log.Print(failure)
+		if log.Print(failure); errors.As(failure, new(folder.DiskError)) {
+			s.resumeLater(recordName(f))
+		}
 		return
 	}
+	s.failures.Delete(recordName(f))
 	for _, shelf := range s.shelves {
 		os.Remove(shelf.path(recordName(f)))
 	}
+}
+
+// resumeLater is for a folder whose disk has failed, since a detached job has no client to offer it again. The pauses grow.
+func (s *folderService) resumeLater(name string) {
+	const first, longest = 5 * time.Second, 5 * time.Minute
+	pause := first
+	if last, has := s.failures.Load(name); has {
+		pause = min(2*last.(time.Duration), longest)
+	}
+	s.failures.Store(name, pause)
+	s.resuming.Add(1)
+	time.AfterFunc(pause, func() {
+		s.resumeFolder(name)
+		s.resuming.Add(-1)
+		s.nudge()
+	})
 }
 
 // resumeFolder serves a folder that an earlier server had, until the chip says that no job has it. A state folder may be an old copy,
@@ -124,7 +144,7 @@ func (s *folderService) resumeFolder(name string) {
 		if err == nil {
 			err = record.share(s.pool, s.chip.folderAccount())
 		}
-		if err == nil {
+		if err == nil || errors.As(err, new(folder.LedgerError)) || errors.As(err, new(folder.DiskError)) {
 			return
 		}
 		log.Printf("the folder %q may be out of reach until a client attaches: %v", record.Top.Path, err)

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -119,6 +120,9 @@ type folderService struct {
 	shelves []recordShelf
 	// vacated is nudged when a client or a folder has gone.
 	vacated chan struct{}
+	// failures has the last pause of resumeLater for each record, and resuming counts those that are under way.
+	failures sync.Map
+	resuming atomic.Int32
 
 	mu sync.Mutex
 	// clients also counts the folders that are being taken over.
@@ -129,7 +133,7 @@ type folderService struct {
 // newFolderService takes over the folders of the site's last server.
 func (c *Chip) newFolderService(site folderSite, config folder.Config) *folderService {
 	s := &folderService{chip: c, site: site, limits: &recentLimits{chip: c}, shelves: c.recordShelves(site), vacated: make(chan struct{}, 1)}
-	config.Began, config.Ended = s.recordFolder, s.forgetFolder
+	config.Began, config.Ended, config.Log = s.recordFolder, s.forgetFolder, log.Print
 	s.pool = folder.NewPool(config)
 	names := s.recordNames()
 	s.clients = len(names)
@@ -194,7 +198,7 @@ func (s *folderService) nudge() {
 func (s *folderService) closeIfVacant() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.closing = s.visited && s.clients == 0 && s.pool.IsEmpty()
+	s.closing = s.visited && s.clients == 0 && s.pool.IsEmpty() && s.resuming.Load() == 0
 	return s.closing
 }
 

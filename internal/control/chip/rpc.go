@@ -108,18 +108,20 @@ type outcome struct {
 	Error string
 	// Unreachable says that the Error is that of another host, which this one needed and could not reach.
 	Unreachable bool
-	Greeting    greeting
-	Instances   []sighting
-	Faults      hostnet.Faults
-	Disk        DiskUsage           `json:",omitzero"`
-	Room        controller.DiskRoom `json:",omitzero"`
-	Lacking     []image.Hash
-	Store       string               `json:",omitempty"` // its Identity
-	Waits       []stamp.Wait         `json:",omitempty"`
-	Trees       []image.Hash         `json:",omitempty"`
-	Answer      members.Answer       `json:",omitzero"`
-	Heartbeat   controller.Heartbeat `json:",omitzero"`
-	Outlook     outlook              `json:",omitzero"`
+	// Full says that it is for want of room on a disk.
+	Full      bool
+	Greeting  greeting
+	Instances []sighting
+	Faults    hostnet.Faults
+	Disk      DiskUsage           `json:",omitzero"`
+	Room      controller.DiskRoom `json:",omitzero"`
+	Lacking   []image.Hash
+	Store     string               `json:",omitempty"` // its Identity
+	Waits     []stamp.Wait         `json:",omitempty"`
+	Trees     []image.Hash         `json:",omitempty"`
+	Answer    members.Answer       `json:",omitzero"`
+	Heartbeat controller.Heartbeat `json:",omitzero"`
+	Outlook   outlook              `json:",omitzero"`
 	// Version is that of the program which has given a Heartbeat.
 	Version string `json:",omitempty"`
 	// Decrees are those that a host knew when it had been taken down, or that it knows beside its Outlook if the caller knows fewer.

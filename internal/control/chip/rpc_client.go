@@ -31,6 +31,11 @@ type unreachableError struct{ error }
 
 func (e unreachableError) Unwrap() error { return e.error }
 
+// fullError is the failure of an RPC on a host that has no room.
+type fullError struct{ error }
+
+func (fullError) Is(target error) bool { return target == syscall.ENOSPC }
+
 func isUnreachable(err error) bool { return errors.As(err, new(unreachableError)) }
 
 func (c rpcClient) askRPCServer(ctx context.Context, host int, e rpc) (o outcome, err error) {
@@ -65,6 +70,9 @@ func (c rpcClient) failureOf(host int, o outcome) error {
 		return nil
 	}
 	err := fmt.Errorf("host %s: %s", c.HostName(host), o.Error)
+	if o.Full {
+		err = fullError{err}
+	}
 	if o.Unreachable {
 		return unreachableError{err}
 	}

@@ -18,6 +18,7 @@ import (
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/release"
 	"rookery/internal/replication/hostnet"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/wait"
 )
 
@@ -139,6 +140,7 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, user *hostnet.Pas
 	}
 	if err != nil {
 		answer.Error, answer.Unreachable = err.Error(), isUnreachable(err) || ctx.Err() != nil // a host that is stopping is as good as gone
+		answer.Full = hostfile.IsFull(err)
 	}
 	_ = json.NewEncoder(conn).Encode(answer) // the caller notices
 }

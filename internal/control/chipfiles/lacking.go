@@ -67,6 +67,6 @@ func errLacking(lacking []*file) error {
 	for _, f := range lacking[:min(len(lacking), mostNamed)] {
 		names = append(names, f.path)
 	}
-	return fmt.Errorf("the job's folder is out of reach, and %d names were left out since only its host has their contents, such as %q. What jobs have appended to one is in NAME%s",
+	return fmt.Errorf("the job's folder is out of reach, and %d names were left out since only its host has their contents, such as %q. What jobs have appended to one is in NAME%s, or the end of that if they have appended megabytes",
 		len(lacking), names, appendedSuffix)
 }

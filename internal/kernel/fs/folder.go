@@ -145,8 +145,8 @@ type folder struct {
 	// resending counts the files that are being flushed anew because the server has asked for that, and resent is the last change of those that have been.
 	resending int
 	resent    uint64
-	// stale counts the changes of names that have met ESTALE since one was made.
-	stale int
+	// races has the changes of names that have met ESTALE since one was made.
+	races map[[2]hostName]race
 	// dated is the last change whose time is known to have come.
 	dated uint64
 	// space is as the server last said.
@@ -240,6 +240,7 @@ func (g *gateway) tidy(n *node.Node, f *folder) {
 	case !f.toldIdle || f.toldInUse != (len(f.held) > 0):
 		f.toldIdle, f.toldInUse, f.outlived = true, len(f.held) > 0, len(f.held) > 0
 		f.endRetention(n)
+		j.appends.trim(n, 0)
 		g.dropWrittenPages(n, f)
 		g.dropOrphans(n)
 		n.TellClient(f.servers[0], foldermsg.Idle{InUse: f.toldInUse})
@@ -253,6 +254,7 @@ func (g *gateway) close(n *node.Node, f *folder) {
 		g.takeResult(n, f, &foldermsg.Result{Number: j.answered + 1})
 	}
 	f.journal.dropThrough(n, f.journal.last)
+	f.journal.appends.trim(n, 0)
 	for _, name := range slices.SortedFunc(maps.Keys(f.followed), compareInodes) {
 		g.endAdrift(n, f, name)
 	}

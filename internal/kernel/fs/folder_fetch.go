@@ -326,11 +326,18 @@ type askBytes struct {
 	File Ref
 
 	fetcher *fetcher
+	since   int64
 }
 
 func (r *askBytes) Serve(t *node.Task) (any, error) {
 	g := gatewayPart.Of(t.Node)
 	if r.fetcher != nil && !r.fetcher.done {
+		if r.fetcher.setback != 0 && t.Interrupted() {
+			r.fetcher.waiting--
+			return nil, abi.ERESTARTNOINTR
+		} else if r.fetcher.setback != 0 {
+			r.fetcher.folder.blockFrom(t, r.File.Volume.Mount, r.since)
+		}
 		return nil, g.changed.Wait(t)
 	} else if r.fetcher != nil && r.fetcher.err != errAbsent {
 		g.report(r.File.Volume.Mount, "", r.fetcher.note)
@@ -352,7 +359,8 @@ func (r *askBytes) Serve(t *node.Task) (any, error) {
 	if !f.reachable() {
 		return nil, g.awaitServer(t, f, &r.File.Volume)
 	}
-	r.fetcher = g.fetch(t.Node, f, r.File.Inode)
+	r.fetcher, r.since = g.fetch(t.Node, f, r.File.Inode), t.Node.Now()
+	r.fetcher.waiting++
 	return nil, g.changed.Wait(t)
 }
 
@@ -366,10 +374,16 @@ type fetcher struct {
 	holder   *folder
 	question *question
 	tries    int
+	race     race
 	done     bool
 	err      error
-	// note is as in Fetched.
-	note string
+	// note and setback are as in the last Fetched. After a setback it asks again at resumeAt, if a call is waiting then.
+	note     string
+	setback  foldermsg.Setback
+	resumeAt int64
+	waiting  int
+	// noRoomFor is for how long it has had NoRoom. A pause of the chip's hardly counts.
+	noRoomFor int64
 }
 
 // fetch returns the file's fetcher, which it starts if there is none.
@@ -411,9 +425,15 @@ func (r *fetcher) step(t *node.Task, g *gateway) error {
 			}
 		}
 		if r.question != nil {
-			r.note, _ = r.question.answer.(string)
+			answer, _ := r.question.answer.(foldermsg.Fetched)
+			if r.note, r.setback = answer.Note, answer.Setback; r.setback != 0 {
+				if err := r.pause(t); err != nil {
+					return err
+				}
+				continue
+			}
 			at, beneath := g.nameIn(r.folder, file)
-			if r.tries++; r.question.err != abi.ESTALE || !beneath || r.tries == mostTries {
+			if r.question.err != abi.ESTALE || !beneath || r.race.isLost(g, at.Dir) {
 				return r.question.err
 			}
 			g.doubtPath(t.Node, r.folder, at)
@@ -427,6 +447,31 @@ func (r *fetcher) step(t *node.Task, g *gateway) error {
 			return foldermsg.Fetch{Question: number, File: target, Walks: r.folder.walk.underWay(t.Node)}
 		})
 	}
+}
+
+// roomPatience is how long a call waits for a file that does not fit in the store, though nothing has filled that.
+const roomPatience = 30 * node.Second
+
+// pause follows a setback. It returns nil when the question is to be put again.
+func (r *fetcher) pause(t *node.Task) error {
+	n, q := t.Node, r.question
+	if r.resumeAt == 0 {
+		took := n.Now() - q.askedAt
+		span := min(max(node.Second/4, took), roomPatience/6)
+		if r.resumeAt, r.noRoomFor = n.Now()+span, r.noRoomFor+span; r.setback != foldermsg.NoRoom {
+			r.noRoomFor = 0
+		}
+	}
+	switch {
+	case r.noRoomFor > roomPatience:
+		return abi.ENOSTORE
+	case n.Now() < r.resumeAt:
+		return t.WakeAt(r.resumeAt)
+	case r.waiting == 0 && !(r.forOpenFile && r.folder.held[r.file] > 0):
+		return errAbsent
+	}
+	r.question, r.resumeAt = nil, 0
+	return nil
 }
 
 // otherHolder returns a folder other than f whose server holds a file, or nil.

@@ -42,6 +42,7 @@ type journal struct {
 	// promised is the last change of a process that has outlived its job. It is kept though the folder has no job and no server.
 	promised uint64
 	awaiting []*nameChange
+	appends  syncedAppends
 	// remade has the new ids of files that a reboot has lost and a later server has made again. Kept changes may have the old ones.
 	remade map[foldermsg.Handle]foldermsg.FileID
 }
@@ -66,6 +67,8 @@ type change struct {
 	needs []changeRef
 	// dispensable says that a guest had removed the file. The chip keeps that, so only a program that shares it can miss the change.
 	dispensable bool
+	// mayBeUnread says that the chip need not have its file's other bytes.
+	mayBeUnread bool
 	// left has the File and To of its latest Result.
 	left [2]foldermsg.State
 }
@@ -101,6 +104,7 @@ func (j *journal) add(n *node.Node, c *change) {
 func (j *journal) dropThrough(n *node.Node, number uint64) {
 	for j.synced < number {
 		j.synced++
+		j.appends.add(n, j.changes.Look(j.synced))
 		size := j.changes.Look(j.synced).size()
 		j.changes.Delete(j.synced)
 		j.bytes -= size
@@ -137,6 +141,7 @@ func (g *gateway) record(n *node.Node, f *folder, c *change) {
 	for i, name := range c.files {
 		if file := g.files.Get(name); file != nil {
 			c.previous[i], file.lastChange = file.lastChange, this
+			c.mayBeUnread = (file.unfetched || file.isTheHosts()) && !file.removed
 			need(c.previous[i])
 			for _, other := range g.folders { // their earlier changes may have paths through a directory that is to move
 				if file.directory != nil && c.message.Op <= foldermsg.Exchange && g.isBeneath(file.parent(), other.top) {

@@ -250,7 +250,7 @@ type lister struct {
 	next *lister
 
 	question *question
-	tries    int
+	race     race
 	done     bool
 	err      error
 }
@@ -296,7 +296,7 @@ func (l *lister) isUnderWay() bool {
 	return false
 }
 
-// mostTries bounds how often the host is asked about a file that is never where the chip has just been told it is.
+// mostTries bounds how often the host is asked again for news that are out of date when they arrive.
 const mostTries = 8
 
 func (l *lister) step(t *node.Task, g *gateway) error {
@@ -307,11 +307,11 @@ func (l *lister) step(t *node.Task, g *gateway) error {
 			}
 		}
 		err, dir := l.question.wait(t), g.files.Look(l.dir)
-		if err != abi.ESTALE || l.tries == mostTries || dir == nil {
+		if err != abi.ESTALE || dir == nil || l.race.isLost(g, dir.parent()) {
 			return err
 		}
 		l.question = nil
-		if l.tries++; len(dir.names) > 0 {
+		if len(dir.names) > 0 {
 			g.doubtPath(t.Node, l.folder, dir.names[0])
 		}
 	}

@@ -208,9 +208,6 @@ func (c *nameChange) countMoving(g *gateway, more int32) {
 	}
 }
 
-// mostStale bounds how many changes in a row may find the host other than it has just said it is.
-const mostStale = 256
-
 // settle brings the records up to date with what has come of the change.
 func (c *nameChange) settle(t *node.Task, g *gateway) {
 	n := t.Node
@@ -223,7 +220,7 @@ func (c *nameChange) settle(t *node.Task, g *gateway) {
 		defer c.askAgain(n, g, f)
 	}
 	if c.errno == 0 {
-		f.stale = 0
+		f.races = nil
 		for _, at := range c.names {
 			if sh := part.Of(n).shards.Get(at.Dir); sh != nil && f.journal.answered < c.number {
 				sh.changedOnHost = 0
@@ -240,8 +237,8 @@ func (c *nameChange) settle(t *node.Task, g *gateway) {
 	if c.errno == abi.ESTALE {
 		g.doubtPath(n, f, c.names[0])
 		g.doubtPath(n, f, c.names[1])
-		if f.stale++; f.stale > mostStale {
-			c.errno, f.stale = abi.EIO, 0
+		if f.losesRace(g, c.names) {
+			c.errno = abi.EIO
 		}
 	}
 }

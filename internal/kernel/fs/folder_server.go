@@ -204,7 +204,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		if errno, failed := firstError(&r.round).(abi.Errno); failed {
 			m.Errno = errno
 		}
-		f.answer(m.Question, m.Errno, m.Note)
+		f.answer(m.Question, m.Errno, foldermsg.Fetched{Note: m.Note, Setback: m.Setback})
 	case foldermsg.Excerpt:
 		f.answer(m.Question, 0, heardExcerpt{m, f.excerpts.messages})
 	case foldermsg.Checked:

@@ -5,7 +5,6 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
 
@@ -13,7 +12,7 @@ import (
 //
 // Its calls wait as the job's do, unless it is a copy. That gets an Offline view: it can read what the chip has, which takes in every
 // change that the job was told is made, and gets EHOSTDOWN for the rest. So nothing is lost with a folder that never returns.
-// A file that it opens with O_APPEND has only what jobs have appended and the host lacks, since the chip need not have the rest.
+// A file that it opens with O_APPEND has only what jobs have appended (folder_appended.go), since the chip need not have the rest.
 
 func init() { codec.Register(deserted{}, (*readAppended)(nil)) }
 
@@ -71,6 +70,24 @@ func (p *Path) checkCached(t *node.Task, a *Attributes) (err error) {
 	return err
 }
 
+// peek is a lookup in an Offline directory. A change that has the name's turn may wait for the host for good, and has not happened on the
+// chip. So it takes no turn, and grants nothing.
+func (r *lookupName) peek(t *node.Task) (any, error) {
+	n := t.Node
+	sh, err := part.Of(n).shard(n, r.Dir)
+	if err != nil {
+		return nil, err
+	} else if sh.phase == removed || r.Name == ".." && (isOrphan(n, r.Dir) || leadsOut(n, r.Dir)) {
+		return nil, abi.ENOENT
+	}
+	gatewayPart.Of(n).unpackIfEvicted(n, r.Dir)
+	answer := &grantNames{Dir: r.Dir.Inode}
+	if sl := sh.slots.byName.Look(r.Name); sl != nil {
+		answer.Entry = sl.entry
+	}
+	return answer, nil
+}
+
 // readsAppends reports whether a file is opened so.
 func (v *Volume) readsAppends(flags uint32) bool { return v.Offline && flags&abi.O_APPEND != 0 }
 
@@ -82,19 +99,7 @@ type readAppended struct {
 }
 
 func (r *readAppended) Serve(t *node.Task) (any, error) {
-	return window(gatewayPart.Of(t.Node).appendedTo(r.File), r.Offset, r.Size), nil
-}
-
-// appendedTo returns what the journals have for the end of a file, as far as its host has not confirmed that.
-func (g *gateway) appendedTo(file node.Name) (data []byte) {
-	for _, f := range g.folders {
-		for number := f.journal.answered + 1; number <= f.journal.last; number++ {
-			if c := f.journal.changes.Look(number); c.files[0] == file && c.message.Op == foldermsg.Append {
-				data = append(data, c.message.Unpacked().Data...)
-			}
-		}
-	}
-	return data
+	return gatewayPart.Of(t.Node).appendedTo(r.File, r.Offset, r.Size), nil
 }
 
 // awaitVisit returns the folders that were deserted.

@@ -73,7 +73,7 @@ type listShard struct {
 
 // outwait lets the changes end that were under way when the request came. Later ones are not waited for.
 func (r *listShard) outwait(t *node.Task) error {
-	if sh := part.Of(t.Node).shards.Look(r.Dir.Inode); sh != nil && !r.begun {
+	if sh := part.Of(t.Node).shards.Look(r.Dir.Inode); sh != nil && !r.begun && !r.Dir.Volume.Offline {
 		r.inDoubt = sh.inDoubt()
 	}
 	r.begun = true

@@ -84,7 +84,9 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 	} else if r.claim.slot == nil && isBeingTraced(t.Node, r.Dir) {
 		return nil, gatewayPart.Of(t.Node).changed.Wait(t)
 	}
-	if err := r.claim.lock(t, place{Dir: r.Dir, Name: r.Name}); err != nil {
+	if r.Dir.Volume.Offline {
+		return r.peek(t)
+	} else if err := r.claim.lock(t, place{Dir: r.Dir, Name: r.Name}); err != nil {
 		return nil, err
 	}
 	sh, sl := r.claim.shard, r.claim.slot

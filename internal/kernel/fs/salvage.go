@@ -172,7 +172,7 @@ func (r Remains) shard(home node.ID, dir Ref) *shard {
 // Appended returns what jobs have appended to a file that is Unfetched, as far as its host has not confirmed that.
 func (r Remains) Appended(f Node) (data []byte) {
 	if n := r[f.Volume.Anchor]; n != nil {
-		data = gatewayPart.Of(n).appendedTo(f.Inode)
+		data = gatewayPart.Of(n).unansweredAppends(f.Inode)
 	}
 	if d := writerPart.Of(r[f.Inode.Home]).dirty[f.Inode]; d != nil {
 		data = append(data, d.next.tail...)

@@ -58,7 +58,7 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{clients: map[machine.Peer]*client{}, followers: map[machine.Peer]*follower{}, named: map[node.Name]*job{}}
 })
 
-func init() { codec.Register(report{}) }
+func init() { codec.Register(report{}, lacksStore{}) }
 
 // Report tells the user of a job, from any kernel, of something that was done to it.
 func Report(n *node.Node, job node.Name, text string) { n.Tell(job.Home, report{Job: job, Text: text}) }
@@ -71,6 +71,20 @@ func ReportAt(n *node.Node, top fs.Volume, text string) {
 type report struct {
 	Job, Top node.Name // one of them
 	Text     string
+}
+
+// StopForStore is for a job whose call has met ENOSTORE.
+func StopForStore(n *node.Node, job node.Name) { n.Tell(job.Home, lacksStore{job}) }
+
+type lacksStore struct{ Job node.Name }
+
+const noRoomInStore = "the job was stopped, since the store has had no room for a file of its folder"
+
+func (l lacksStore) Deliver(n *node.Node, _ node.ID) {
+	if j := part.Of(n).named[l.Job]; j != nil && j.stage <= draining {
+		j.lacksStore = true
+		j.stop(n, 0)
+	}
 }
 
 func (r report) Deliver(n *node.Node, _ node.ID) {

@@ -176,6 +176,9 @@ func (c *client) step(t *node.Task) error {
 	if !j.unsettled {
 		c.problems = j.problems
 	}
+	if j.lacksStore {
+		c.problems = append(slices.Clip(c.problems), noRoomInStore)
+	}
 	if j.lostLocks {
 		c.problems = append(slices.Clip(c.problems), lostLock)
 	}

@@ -51,6 +51,8 @@ type job struct {
 	clients []message.Client
 	// leftLocks says that its owner has left while it had a lock on a stream, and lostLocks that another has come since.
 	leftLocks, lostLocks bool
+	// lacksStore is as in StopForStore.
+	lacksStore bool
 
 	view    fs.Context
 	volumes []openedVolume // the named ones

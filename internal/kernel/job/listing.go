@@ -123,7 +123,7 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 		if d.Exit = j.exited.Status(); n.Now() >= j.exitTime+fs.BlockedAfter {
 			d.State, d.WaitsFor = message.Blocked, message.ForFolder
 		}
-	case j.stage > draining && (len(j.problems) > 0 || j.lostLocks || j.streams.stdin.stranded.read):
+	case j.stage > draining && (len(j.problems) > 0 || j.lostLocks || j.lacksStore || j.streams.stdin.stranded.read):
 		d.State, d.Status = message.Finished, new(int(message.Failure))
 	case j.stage > draining:
 		d.State, d.Status = message.Finished, new(j.exited.Status())

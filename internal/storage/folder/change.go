@@ -20,6 +20,8 @@ type attempt struct {
 	foldermsg.Change
 	result foldermsg.Result
 	intent intent
+	// conflict is the last that it has reported.
+	conflict conflict
 	// earlier is the intent of a server that began this change and was lost, or nil.
 	earlier *intent
 	// blind says that an earlier server may have made the change, and has left no record.
@@ -112,7 +114,7 @@ func (a *attempt) carryOut() error {
 		if lost := a.rescue(err); lost != nil {
 			lost = fmt.Errorf("%s cannot be changed (%w), and the job's version cannot be kept elsewhere (%w)", a.hostPaths(), cause(err), lost)
 			if a.config.Ledgers != nil { // the chip keeps it for another try
-				return lost
+				return DiskError{lost}
 			}
 			// Nothing can save this file, but the job's others may fit.
 			a.problem("%v, so it is lost", lost)

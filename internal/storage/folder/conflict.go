@@ -136,7 +136,14 @@ type conflict struct{ path, kept string }
 
 const conflictText = "%s was changed both by the job and on the host: the host's version is kept as %s"
 
+// A keptVersion is a file as one edit of the host's has left it, whatever jobs have written since.
+type keptVersion struct {
+	id       foldermsg.FileID
+	editedAt int64
+}
+
 func (a *attempt) reportConflict(c conflict) {
+	a.conflict = c
 	a.problem(conflictText, a.hostPath(c.path), a.hostPath(c.kept))
 }
 
@@ -174,7 +181,11 @@ func (a *attempt) keepHostVersion(p place) error {
 // copyHostVersion is keepHostVersion for a file that a program on the host is writing. That must keep its name, or the
 // program's later writes would go to another file than others find there. One copy is enough to tell the user.
 func (a *attempt) copyHostVersion(p place, f file) error {
+	version := keptVersion{f.id, a.editedAt(f.status)}
 	if a.view != nil && a.view.conflicted {
+		return nil
+	} else if c, kept := a.keptVersions[version]; kept {
+		a.reportConflict(c)
 		return nil
 	}
 	r, err := reopenAsOwner(f, unix.O_RDONLY)
@@ -182,7 +193,9 @@ func (a *attempt) copyHostVersion(p place, f file) error {
 		return err
 	}
 	defer r.Close()
-	err = a.copyBeside(p, r)
+	if err = a.copyBeside(p, r); err == nil && !isCoarse(f.version) {
+		a.keptVersions[version] = a.conflict
+	}
 	if a.view != nil {
 		a.view.conflicted = err == nil
 	}

@@ -2,7 +2,6 @@ package folder
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"os"
 	"slices"
@@ -25,7 +24,8 @@ type Contents interface {
 	PutBytes([]byte) (image.Hash, error)
 	// Has reports whether what was put is still there.
 	Has(image.Hash) bool
-	// OpenCopy is as in store.Store.
+	// Room and OpenCopy are as in store.Store.
+	Room() uint64
 	OpenCopy(image.Hash) (*os.File, error)
 	// Secure returns when files that have been put are as safe as the chip's logs.
 	Secure(context.Context, []image.Entry) error
@@ -375,15 +375,7 @@ func (r *reading) copy(ctx context.Context, put func(*os.File) (image.Entry, err
 	defer context.AfterFunc(ctx, func() { open.Close() })() // or else a huge file would hold up the end of the command
 	r.doubtful, r.written = judge(open, r.status, on)
 	r.entry, err = put(open)
-	return storeError(err)
-}
-
-// storeError keeps a file that the store has lost from passing for one that the host does not have.
-func storeError(err error) error {
-	if errors.Is(err, unix.ENOENT) {
-		return errors.New(err.Error())
-	}
-	return err
+	return blameCopy(open, r.size(), err)
 }
 
 // openAsOwner is for a file whose mode has changed since a guest opened it. That moves its ctime.

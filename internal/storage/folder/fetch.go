@@ -69,7 +69,7 @@ func (s *server) fetchNow(ctx context.Context, questions []foldermsg.Fetch, read
 	err := ctx.Err()
 	for i, r := range readings {
 		if err == nil {
-			r.err = cmp.Or(r.err, storeError(failure))
+			r.err = cmp.Or(r.err, ofStore(failure))
 			err = s.answerFetch(ctx, questions[i], r)
 		}
 		r.close()
@@ -86,6 +86,10 @@ func (s *server) answerFetch(ctx context.Context, q foldermsg.Fetch, r *reading)
 	}
 	if err != nil && err != unix.ESTALE && err != unix.EACCES {
 		answer.Note = fmt.Sprintf("%s could not be read for the job: %v", s.hostPath(q.File.Path), err)
+	}
+	if failure, is := err.(storeError); is {
+		answer.Setback = s.setbackOf(failure)
+		s.explainWait("waiting for the store to take %s: %v", s.hostPath(q.File.Path), failure)
 	}
 	answer.Errno = errnoOf(err)
 	return cmp.Or(s.noteRestless(ctx), s.send(ctx, answer))

@@ -2,7 +2,6 @@ package folder
 
 import (
 	"context"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -214,10 +213,21 @@ func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
 
 // presentPath is where Linux says that an open file is now, or "" if that is not in the folder.
 func (s *server) presentPath(f file) (string, event) {
-	top, errTop := os.Readlink(pathOf(s.top.fd))
-	whole, errFile := os.Readlink(pathOf(f.fd))
-	path, errRel := filepath.Rel(top, whole)
-	if errTop != nil || errFile != nil || errRel != nil || !filepath.IsLocal(path) {
+	for whole := shownPath(f); ; {
+		path, at := s.confirmPath(f, whole)
+		before := whole
+		if path != "" {
+			return path, at
+		} else if whole = shownPath(f); whole == before { // or else it has moved meanwhile
+			return "", event{}
+		}
+	}
+}
+
+func (s *server) confirmPath(f file, whole string) (string, event) {
+	top := shownPath(s.top)
+	path, err := filepath.Rel(top, whole)
+	if top == "" || err != nil || !filepath.IsLocal(path) {
 		return "", event{}
 	}
 	p, err := s.locate(path)

@@ -3,6 +3,7 @@ package folder
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -14,7 +15,7 @@ import (
 // SharedKeepers is the starter's end. It is safe for concurrent use.
 type SharedKeepers struct {
 	// Launch starts a process that calls KeepAll with a copy of the socket.
-	Launch func(control *os.File) error
+	Launch func(ledgers string, control *os.File) error
 
 	mu      sync.Mutex
 	control *os.File // or nil
@@ -38,7 +39,7 @@ func (s *SharedKeepers) Start(k Keeping, listener *os.File) error {
 		return err
 	}
 	defer theirs.Close()
-	if err := s.Launch(theirs); err != nil {
+	if err := s.Launch(filepath.Dir(k.Ledger), theirs); err != nil {
 		return err
 	}
 	return send()

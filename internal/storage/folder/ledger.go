@@ -287,7 +287,7 @@ func (l *ledger) add(r record) error {
 }
 
 func (l *ledger) fail(err error) error {
-	l.failure = fmt.Errorf("recording the job's changes: %w", err)
+	l.failure = LedgerError{err}
 	return l.failure
 }
 

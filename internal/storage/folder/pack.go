@@ -68,7 +68,7 @@ func (s *server) putPacks(readings []*reading) {
 		if len(pack) >= packSize || i == len(readings)-1 && members != nil {
 			name, err := s.config.Contents.PutBytes(pack)
 			for _, m := range members {
-				m.pack.Name, m.packSize, m.err = name, int64(len(pack)), storeError(err)
+				m.pack.Name, m.packSize, m.err = name, int64(len(pack)), ofStore(err)
 			}
 			pack, members = pack[:0], nil
 		}

@@ -42,6 +42,8 @@ type Config struct {
 	FileKeeperCommand string
 	// IsDown, if it is set, reports whether the chip has been stopped on purpose.
 	IsDown func() bool
+	// Log, if it is set, is told why jobs wait, since they may have no client.
+	Log func(...any)
 	// Linger is for how long a server goes on once no job has its folder, unless many others follow it. If it is 0, a server ends with its last Share.
 	Linger time.Duration
 	// Supervised says that another process takes the place of this one when it dies, though it has no client.

@@ -76,20 +76,21 @@ type server struct {
 	leavers []chan struct{}
 
 	// The rest belongs to the server's goroutine, but that the pool may read the top under its lock.
-	top        file
-	mounts     *mountTable // which goes with the top
-	systems    systems
-	guard      *guard
-	guarded    []*Share // whose limits it has
-	abandoned  []Limits // see renewGuard
-	jobsLimits []Limits // as in the last Guard
-	clock      clock
-	copies     map[foldermsg.FileID]fileCopy
-	xattrs     map[foldermsg.FileID]image.Xattrs // see xattrs.go
-	copiesKept int                               // by the last forgetOldCopies
-	ledger     *ledger
-	dirty      *dirtySet
-	refuge     string
+	top         file
+	mounts      *mountTable // which goes with the top
+	systems     systems
+	guard       *guard
+	guarded     []*Share // whose limits it has
+	abandoned   []Limits // see renewGuard
+	jobsLimits  []Limits // as in the last Guard
+	clock       clock
+	copies      map[foldermsg.FileID]fileCopy
+	xattrs      map[foldermsg.FileID]image.Xattrs // see xattrs.go
+	copiesKept  int                               // by the last forgetOldCopies
+	ledger      *ledger
+	dirty       *dirtySet
+	refuge      string
+	explainedAt time.Time // see explainWait
 	// locks outlast a session. Their Handles are those of locksJournal.
 	locks        map[foldermsg.Handle]*lockedFile
 	locker       *locker // or nil
@@ -127,8 +128,9 @@ type session struct {
 	secured       map[image.Hash]bool // under the present hold
 	replay        *replay             // while changes with no record are made again
 	// unlinked has the versions in which the chip has left files by removing one of their names. It may know the others by another Handle.
-	unlinked map[foldermsg.FileID]foldermsg.Version
-	suspects []conflict // see judgeSuspects
+	unlinked     map[foldermsg.FileID]foldermsg.Version
+	suspects     []conflict               // see judgeSuspects
+	keptVersions map[keptVersion]conflict // see copyHostVersion
 	// layered has the names of the files that were fetched from overlayfs, which were last looked at at sweptAt.
 	layered map[*directory]map[string]bool
 	sweptAt time.Time
@@ -190,13 +192,16 @@ func (s *server) run(ctx context.Context) error {
 			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{}, kinships: map[foldermsg.FileID]kinship{},
 			copyUps:   map[foldermsg.FileID]ownCopyUps{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{}, packs: map[image.Hash]bool{},
-			secured: map[image.Hash]bool{},
+			secured: map[image.Hash]bool{}, keptVersions: map[keptVersion]conflict{},
 		}
 		err = s.converse(ctx)
-		if failure := s.endSession(ctx, errors.Is(err, ErrExpired)); failure != nil {
-			return failure
-		}
-		if !errors.Is(err, ErrExpired) && !errors.Is(err, errReplaced) && err != errDiverged {
+		failure := s.endSession(ctx, errors.Is(err, ErrExpired))
+		err = cmp.Or(failure, err)
+		if why, is := errors.AsType[LedgerError](err); is && !errors.As(err, new(DiskError)) && !errors.Is(err, errReplaced) {
+			if err := s.awaitLedger(ctx, why); err != nil {
+				return err
+			}
+		} else if failure != nil || !errors.Is(err, ErrExpired) && !errors.Is(err, errReplaced) && err != errDiverged {
 			return err
 		}
 	}
@@ -557,12 +562,11 @@ func (s *server) serve(ctx context.Context, request any) error {
 func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	if s.config.Ledgers != nil {
 		dir, err := s.config.Ledgers()
-		if err != nil {
-			return err
+		if err == nil {
+			s.ledger, err = openLedger(ctx, dir, m)
 		}
-		s.ledger, err = openLedger(ctx, dir, m)
 		if err != nil {
-			return fmt.Errorf("recording the job's changes: %w", err)
+			return LedgerError{err}
 		}
 	} else if s.ledger == nil || s.ledger.journal != m.Journal {
 		s.ledger = newLedger(m.Journal)
@@ -585,6 +589,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 func (s *server) endJobs() error {
 	s.fetches, s.idleAt = 0, time.Now().UnixNano()
 	clear(s.unlinked)
+	clear(s.keptVersions)
 	clear(s.ledger.left)
 	if s.handles.closeUnused(); !s.outlived {
 		s.becomeIdle()

@@ -233,7 +233,7 @@ func (s *server) endSync(ctx context.Context, o syncOutcome) error {
 	}
 	var err error
 	if o.err != nil {
-		err = errors.Join(o.err, s.ledger.noteUnsynced())
+		err = DiskError{errors.Join(o.err, s.ledger.noteUnsynced())}
 		_ = s.send(ctx, foldermsg.Unsynced{Errno: errnoOf(o.err)}) // or else the chip takes the folder to be out of reach
 	} else {
 		err = s.ledger.noteSynced(o.through, s.syncHeard)

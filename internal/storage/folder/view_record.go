@@ -5,16 +5,27 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 )
 
 // Without its view, the next server would take each write to a file that the host also writes for a conflict. So the ledger has the
-// views of the files that jobs change in place, if they are small. A build's outputs are none of those.
+// views of the files that jobs change in place, unless its disk is short of room. A build's outputs are none of those.
 //
 // Invariant: a view in the ledger is as its file's last Result left it. The record of a Result either renews the view or ends it.
 
-const mostRecordedViewBytes, mostRecordedViews = 1 << 20, 16
+// mayRecord leaves out a large view unless the disk has much room, since a ledger that fills it holds up every job.
+func (l *ledger) mayRecord(v *view) bool {
+	const smallView, muchRoom = 1 << 20, 16 * mostViewBytes
+	if v.cost <= smallView {
+		return true
+	}
+	var disk unix.Statfs_t
+	return unix.Fstatfs(int(l.log.Fd()), &disk) == nil && hostfile.BytesIn(&disk, disk.Bavail) >= muchRoom
+}
 
 // A viewRecord is a view, or only what one change adds to it.
 type viewRecord struct {
@@ -51,7 +62,7 @@ func (a *attempt) viewRecords() map[foldermsg.Handle]*viewRecord {
 		case t.Handle == 0 || l.log == nil:
 		case a.result.Errno != 0: // its record has no Left
 			records[t.Handle] = nil
-		case v == nil || v.handle != t.Handle || !v.inPlace || v.cost > mostRecordedViewBytes:
+		case v == nil || v.handle != t.Handle || !v.inPlace || !l.mayRecord(v):
 		case v.recorded && l.views[t.Handle] != nil:
 			if records[t.Handle] = v.record(); a.Op.IsOfBytes() {
 				records[t.Handle] = v.record(a.Change)
@@ -84,10 +95,17 @@ func (l *ledger) applyViews(r record) {
 		}
 		v.last, v.size, v.conflicted, l.views[handle] = recorded.Last, recorded.Size, recorded.Conflicted, v
 	}
-	for len(l.views) > mostRecordedViews {
+	for len(r.Views) > 0 && (len(l.views) > mostViews || l.viewBytes() > mostViewBytes) {
 		oldest := slices.MinFunc(slices.Collect(maps.Values(l.views)), func(a, b *view) int { return cmp.Compare(a.last, b.last) })
 		delete(l.views, oldest.handle)
 	}
+}
+
+func (l *ledger) viewBytes() (cost int) {
+	for _, v := range l.views {
+		cost += v.cost
+	}
+	return cost
 }
 
 // inheritViews begins a term.

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"strings"
 	"testing"
 
 	"rookery/internal/kernel/fs/foldermsg"
@@ -42,7 +43,7 @@ func TestNoServerTrustsAViewThatMayBeOutOfDate(t *testing.T) {
 			g.change(&foldermsg.Change{Op: foldermsg.Link, Awaited: true, File: file, To: foldermsg.Target{Path: "missing/b"}})
 		},
 		"the view has grown too large": func(g *gateway, file foldermsg.Target) {
-			g.succeed(writing(foldermsg.Write, file, 6, string(make([]byte, mostRecordedViewBytes))), writing(foldermsg.Write, file, 0, "x"))
+			g.succeed(writing(foldermsg.Write, file, 6, string(make([]byte, mostViewBytes))), writing(foldermsg.Write, file, 0, "x"))
 			g.hostWrites("0", "j")
 		},
 		"a server with other ledgers has come between": func(g *gateway, file foldermsg.Target) {
@@ -72,4 +73,33 @@ func TestAMergedWriteInDoubtIsNotMadeTwiceInSilence(t *testing.T) {
 			expect(t, "a conflict", g.serve().change(second).Problem != "", conflicts)
 		})
 	}
+}
+
+func TestALargeViewOutlastsItsServer(t *testing.T) {
+	g, first := sharedInPlace(t)
+	if !g.share.server.ledger.mayRecord(&view{cost: mostViewBytes}) {
+		t.Skip("the disk is short of room")
+	}
+	for i := range int64(3) {
+		g.succeed(writing(foldermsg.Write, following(first), 6+i<<20, strings.Repeat("x", 1<<20)))
+	}
+	g.hostWrites("4", "i")
+	g.serve().succeed(writing(foldermsg.Write, following(first), 6, "J"))
+	expect(t, "the folder", g.host("ls; head -c 8 a"), "a\nj..hi.Jx")
+}
+
+// With no view, each write of the job's is a conflict.
+func TestOneVersionOfTheHostsIsKeptOnce(t *testing.T) {
+	g, first := sharedInPlace(t)
+	g.keepOpen("a")
+	g.hostWrites("4", "i")
+	file := following(first)
+	file.Overtaken = true
+	for _, text := range []string{"1", "2", "3"} {
+		expect(t, "a conflict", g.change(writing(foldermsg.Write, file, 0, text)).Problem != "", true)
+	}
+	g.wantFiles("a:3..hi. a" + KeptSuffix + ":j..hi.")
+	g.hostWrites("0", "h")
+	g.change(writing(foldermsg.Write, file, 0, "4"))
+	expect(t, "the next version", g.host("cat a"+KeptSuffix+"-2"), "h..hi.")
 }

@@ -12,7 +12,7 @@ const (
 	SupervisorCommand = "_supervisor" // STATE --memo NAME [--kept] [--first] [--tied|--temporary]
 	FoldersCommand    = "_folders"    // STATE [--background]
 	LocksCommand      = "_locks"      // LEDGER
-	FilesCommand      = "_files"      // STATE
+	FilesCommand      = "_files"      // LEDGERS
 	RescuerCommand    = "_rescuer"    // STATE
 	TrimCommand       = "_trim"       // STORE
 	FirstFlag         = "--first"

@@ -290,9 +290,21 @@ type Fetched struct {
 	Errno    abi.Errno
 	// Note may explain the Errno to the user. It goes by way of the chip, so that it cannot come after the job's end.
 	Note string
+	// Setback, if it is set, says that the Errno is not the file's, and must reach no guest.
+	Setback Setback
 	// Stat has the Content, and its Size.
 	Stat Stat
 }
+
+// A Setback is why the store could not take a sound file.
+type Setback uint8
+
+const (
+	// NotNow is for a disk that has failed or has been filled.
+	NotNow Setback = iota + 1
+	// NoRoom is for a file that may never fit.
+	NoRoom
+)
 
 // Hold has the server keep a descriptor of each file or directory that guests have Open, until it is Closed.
 type Hold struct {

@@ -1,0 +1,104 @@
+package test
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"rookery/internal/harness/rig"
+)
+
+// fileKeepers are the processes that keep some files beneath a directory for the next server.
+func fileKeepers(dir string) []int {
+	return slices.DeleteFunc(processesNaming("\x00_files\x00"), func(pid int) bool {
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+		return !slices.ContainsFunc(links, func(link string) bool {
+			target, _ := os.Readlink(link) // or else it has been closed
+			return strings.HasPrefix(target, dir+"/")
+		})
+	})
+}
+
+// killFileKeeper is for a folder whose server is paused or dead, and has had a file there open.
+func killFileKeeper(t *testing.T, dir string) {
+	t.Helper()
+	var old []int
+	waitUntil(t, "the open files have a keeper", func() bool { old = fileKeepers(dir); return old != nil })
+	for _, pid := range old {
+		killAndAwait(must(rig.Hold(pid))(t))
+	}
+}
+
+// killServerAndKeeper leaves the next server none of the files beneath a directory that the last one had open.
+func (m *machine) killServerAndKeeper(sh *shell, dir string) {
+	m.pauseServer(sh)
+	killFileKeeper(sh.t, dir)
+	m.killServer(sh)
+}
+
+func TestOpenFilesOutlastTheirServers(t *testing.T) {
+	onLastingMachines(t, func(t *testing.T, m *machine) {
+		dir := folderWith(t, "mkdir d; echo 1 | tee log saved removed d/a")
+		onHostToo := must(os.Open(dir + "/removed"))(t)
+		defer onHostToo.Close()
+		sh := m.shell(t, "--dir", dir)
+		sh.enter("exec 4>>log 5<>saved 6>>removed 7>made; cd d\n")
+		sh.do(":")
+		m.pauseServer(sh)
+		onHost(t, dir, "mkdir -p far/away; mv log made d far/away; : >log; echo new >new; mv new saved; rm removed")
+		for _, line := range []string{"2", "3"} {
+			m.killServer(sh)
+			sh.do("for fd in 4 6 7; do eval 'echo " + line + " >&'$fd; done; echo " + line + " >>a")
+		}
+		expect(t, "the file that was saved anew", sh.do("cat <&5"), "1\n")
+		sh.exits(0)
+		expect(t, "the files", onHost(t, dir, "cat log saved; cd far/away; cat log made d/a"), "new\n1\n2\n3\n2\n3\n1\n2\n3\n")
+		expect(t, "the removed file", string(must(io.ReadAll(onHostToo))(t)), "1\n2\n3\n")
+		waitUntil(t, "the keeper has let go", func() bool { return fileKeepers(dir) == nil })
+	})
+}
+
+func TestAKeeperOfFilesIsReplacedAndLetsGoAtDown(t *testing.T) {
+	t.Parallel()
+	m, dir := localMachine(t), folderWith(t, ": >log")
+	sh := m.shell(t, "--dir", dir)
+	sh.enter("exec 4>>log\n")
+	sh.do(":")
+	killFileKeeper(t, dir)
+	waitUntil(t, "another has the file", func() bool { return fileKeepers(dir) != nil })
+	m.pauseServer(sh)
+	onHost(t, dir, "mkdir old; mv log old")
+	m.killServer(sh)
+	sh.do("echo 1 >&4")
+	expect(t, "the log", onHost(t, dir, "cat old/log"), "1\n")
+	run(t, on(t, m.chip, "down"))
+	if left := fileKeepers(dir); len(left) > 0 {
+		t.Errorf("processes %v keep the folder's disk busy", left)
+	}
+}
+
+func TestACopyOfALostFolderWaitsForNoChangeOfNames(t *testing.T) {
+	t.Parallel()
+	m := remoteMachine(t)
+	for _, change := range []string{"mv d/$i d/$i.new", "rm d/$i/f", "mv d/$i e", "rmdir d/$i/empty", "ln d/$i/f e/$i", "mkdir e/$i"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			dir, saved := folderWith(t, "echo host >log"), t.TempDir()+"/saved"
+			sh := m.shell(t, "--dir", dir)
+			sh.do("mkdir e; for i in $(seq 40); do mkdir -p d/$i/empty; echo $i >d/$i/f; echo $i >>log; done; sync log")
+			sh.send("echo ready; for i in $(seq 40); do " + change + "; sleep 0.2; done; while :; do mv e x; mv x e; done")
+			sh.await("ready")
+			m.pauseServer(sh)
+			m.awaitBlocked(sh)
+			sh.kill()
+			begin(t, m.client(t, false, "cp", m.listing(sh).ID.String()+":.", saved)).ends(125, "/log")
+			expect(t, "what the job has appended", onHost(t, saved, "cat log.rookery-appended"), counted(40))
+			expect(t, "its files", onHost(t, saved, "find . -name f -exec cat {} + | grep -cx 40"), "1\n")
+			run(t, m.client(t, false, "kill", "--discard", m.listing(sh).ID.String()))
+		})
+	}
+}
