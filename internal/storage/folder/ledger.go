@@ -30,6 +30,8 @@ type ledger struct {
 	mount         uint64 // of those, or 0
 	// size is that of the log, and compactSize what that was when it was last written anew.
 	size, compactSize int
+	// muchRoom is as in mayRecord.
+	muchRoom uint64
 	// failure is the first of a write. No change is made after that.
 	failure error
 
@@ -93,7 +95,7 @@ type record struct {
 var errReplaced = errors.New("another server has taken the folder over")
 
 func newLedger(journal uint64) *ledger {
-	return &ledger{journal: journal, results: map[uint64]foldermsg.Result{}, left: map[foldermsg.Handle]foldermsg.State{},
+	return &ledger{journal: journal, muchRoom: 16 * mostViewBytes, results: map[uint64]foldermsg.Result{}, left: map[foldermsg.Handle]foldermsg.State{},
 		diverted: map[foldermsg.Handle]diversion{}, views: map[foldermsg.Handle]*view{}}
 }
 

@@ -17,14 +17,16 @@ import (
 //
 // Invariant: a view in the ledger is as its file's last Result left it. The record of a Result either renews the view or ends it.
 
-// mayRecord leaves out a large view unless the disk has much room, since a ledger that fills it holds up every job.
+// smallView is the cost up to which a view is always recorded.
+const smallView = 1 << 20
+
+// mayRecord leaves out any other unless the disk has much room, since a ledger that fills it holds up every job.
 func (l *ledger) mayRecord(v *view) bool {
-	const smallView, muchRoom = 1 << 20, 16 * mostViewBytes
 	if v.cost <= smallView {
 		return true
 	}
 	var disk unix.Statfs_t
-	return unix.Fstatfs(int(l.log.Fd()), &disk) == nil && hostfile.BytesIn(&disk, disk.Bavail) >= muchRoom
+	return unix.Fstatfs(int(l.log.Fd()), &disk) == nil && hostfile.BytesIn(&disk, disk.Bavail) >= l.muchRoom
 }
 
 // A viewRecord is a view, or only what one change adds to it.

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"math"
 	"strings"
 	"testing"
 
@@ -43,7 +44,8 @@ func TestNoServerTrustsAViewThatMayBeOutOfDate(t *testing.T) {
 			g.change(&foldermsg.Change{Op: foldermsg.Link, Awaited: true, File: file, To: foldermsg.Target{Path: "missing/b"}})
 		},
 		"the view has grown too large": func(g *gateway, file foldermsg.Target) {
-			g.succeed(writing(foldermsg.Write, file, 6, string(make([]byte, mostViewBytes))), writing(foldermsg.Write, file, 0, "x"))
+			g.share.server.ledger.muchRoom = math.MaxUint64
+			g.succeed(writing(foldermsg.Write, file, 6, string(make([]byte, smallView))), writing(foldermsg.Write, file, 0, "x"))
 			g.hostWrites("0", "j")
 		},
 		"a server with other ledgers has come between": func(g *gateway, file foldermsg.Target) {
@@ -77,9 +79,7 @@ func TestAMergedWriteInDoubtIsNotMadeTwiceInSilence(t *testing.T) {
 
 func TestALargeViewOutlastsItsServer(t *testing.T) {
 	g, first := sharedInPlace(t)
-	if !g.share.server.ledger.mayRecord(&view{cost: mostViewBytes}) {
-		t.Skip("the disk is short of room")
-	}
+	g.share.server.ledger.muchRoom = 0
 	for i := range int64(3) {
 		g.succeed(writing(foldermsg.Write, following(first), 6+i<<20, strings.Repeat("x", 1<<20)))
 	}
