@@ -178,6 +178,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [upgrades.md](upgrades.md): carrying a chip across releases by an archive.
 - [another-reader-of-stdin.md](another-reader-of-stdin.md): a read of stdin waits for the host, unless the job seems to be alone.
 - [a-displaced-client.md](a-displaced-client.md): how a successor stops a client that was paused, and whose the bytes are that a lost one had sent ahead.
+- [kept-files.md](kept-files.md): a process that keeps the descriptors of a folder's open files for its next server.
 - [kept-locks.md](kept-locks.md): a process that keeps a folder's locks while no server does.
 - [standard-streams.md](standard-streams.md): a piped stdin is sent ahead without being consumed, and a redirected output is a file to the job.
 - [strict-inputs.md](strict-inputs.md): how chip files, flags and images are read and bounded, and how names are printed.

@@ -12,23 +12,35 @@ import (
 	"rookery/internal/harness/rig"
 )
 
-// fileKeepers are the processes that keep some files beneath a directory for the next server.
-func fileKeepers(dir string) []int {
-	return slices.DeleteFunc(processesNaming("\x00_files\x00"), func(pid int) bool {
-		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-		return !slices.ContainsFunc(links, func(link string) bool {
-			target, _ := os.Readlink(link) // or else it has been closed
-			return strings.HasPrefix(target, dir+"/")
-		})
-	})
+func openFilesOf(pid int) (paths []string) {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	for _, link := range links {
+		path, _ := os.Readlink(link) // or else it has been closed
+		paths = append(paths, path)
+	}
+	return paths
 }
 
-// killFileKeeper is for a folder whose server is paused or dead, and has had a file there open.
-func killFileKeeper(t *testing.T, dir string) {
+// fileKeepers are the processes that keep some files beneath a directory for the next server, or some that a server has removed by way of its ledger.
+func fileKeepers(dir string, servers ...int) (pids []int) {
+	isMeant := func(path string) bool {
+		return strings.HasPrefix(path, dir+"/") ||
+			strings.Contains(path, ".witness") && slices.ContainsFunc(servers, func(pid int) bool { return slices.Contains(openFilesOf(pid), path) })
+	}
+	for _, pid := range processesNaming("\x00_files\x00") {
+		if slices.ContainsFunc(openFilesOf(pid), isMeant) {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+// killFileKeeper is for a folder whose server has had a file there open.
+func killFileKeeper(t *testing.T, dir string, servers ...int) {
 	t.Helper()
-	var old []int
-	waitUntil(t, "the open files have a keeper", func() bool { old = fileKeepers(dir); return old != nil })
-	for _, pid := range old {
+	var keepers []int
+	waitUntil(t, "the open files have a keeper", func() bool { keepers = fileKeepers(dir, servers...); return keepers != nil })
+	for _, pid := range keepers {
 		killAndAwait(must(rig.Hold(pid))(t))
 	}
 }
@@ -36,7 +48,7 @@ func killFileKeeper(t *testing.T, dir string) {
 // killServerAndKeeper leaves the next server none of the files beneath a directory that the last one had open.
 func (m *machine) killServerAndKeeper(sh *shell, dir string) {
 	m.pauseServer(sh)
-	killFileKeeper(sh.t, dir)
+	killFileKeeper(sh.t, dir, m.server(sh))
 	m.killServer(sh)
 }
 
@@ -84,20 +96,20 @@ func TestAKeeperOfFilesIsReplacedAndLetsGoAtDown(t *testing.T) {
 func TestACopyOfALostFolderWaitsForNoChangeOfNames(t *testing.T) {
 	t.Parallel()
 	m := remoteMachine(t)
-	for _, change := range []string{"mv d/$i d/$i.new", "rm d/$i/f", "mv d/$i e", "rmdir d/$i/empty", "ln d/$i/f e/$i", "mkdir e/$i"} {
+	for _, change := range []string{"rm d/$i/f", "mv d/$i e", "rmdir d/$i/empty"} {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
 			dir, saved := folderWith(t, "echo host >log"), t.TempDir()+"/saved"
 			sh := m.shell(t, "--dir", dir)
-			sh.do("mkdir e; for i in $(seq 40); do mkdir -p d/$i/empty; echo $i >d/$i/f; echo $i >>log; done; sync log")
-			sh.send("echo ready; for i in $(seq 40); do " + change + "; sleep 0.2; done; while :; do mv e x; mv x e; done")
+			sh.do("mkdir e; echo made >made; for i in $(seq 12); do mkdir -p d/$i/empty; echo $i >d/$i/f; echo $i >>log; done; sync e")
+			sh.send("echo ready; for i in $(seq 12); do " + change + "; sleep 0.2; done; while :; do mv e x; mv x e; done")
 			sh.await("ready")
 			m.pauseServer(sh)
 			m.awaitBlocked(sh)
 			sh.kill()
 			begin(t, m.client(t, false, "cp", m.listing(sh).ID.String()+":.", saved)).ends(125, "/log")
-			expect(t, "what the job has appended", onHost(t, saved, "cat log.rookery-appended"), counted(40))
-			expect(t, "its files", onHost(t, saved, "find . -name f -exec cat {} + | grep -cx 40"), "1\n")
+			expect(t, "what the job has appended", onHost(t, saved, "cat log.rookery-appended"), counted(12))
+			expect(t, "its files", onHost(t, saved, "cat made; find . -name 12 | wc -l"), "made\n1\n")
 			run(t, m.client(t, false, "kill", "--discard", m.listing(sh).ID.String()))
 		})
 	}

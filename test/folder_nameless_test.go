@@ -152,7 +152,7 @@ func TestALastWriteToARemovedFileIsNotLostInSilence(t *testing.T) {
 			sh.send("mkfifo /tmp/go; exec 4>>a; rm a; echo ready; read x </tmp/go; echo late >&4; exec 4>&-; : >/tmp/done")
 			sh.await("ready")
 			m.pauseServer(sh)
-			killFileKeeper(t, dir)
+			killFileKeeper(t, dir, m.server(sh))
 			m.job(t, "echo >/tmp/go").ends(0)
 			waitUntil(t, "the job has written, or was too late and waits", func() bool {
 				return m.job(t, "echo /tmp/d[o]ne").ends(0) == "/tmp/done\n" || m.listing(sh).State == "blocked"

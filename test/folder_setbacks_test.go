@@ -20,7 +20,7 @@ func TestAJobWaitsForAFullDiskThatIsNotItsFolders(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := folderWith(t, "mkdir -p store job/sub; echo sound >job/sub/f; mkfifo go; cp "+rookery(t).Path+" "+compile(t, crossCompiler, "testdata/patient.c")+" .")
-			script := `export ROOKERY_HOME=store TMPDIR=. HOME=.; mount -t tmpfs -o size=400m,mode=700 none ` + c.disk + `
+			script := `export ROOKERY_HOME=$PWD/store TMPDIR=$PWD HOME=$PWD; mount -t tmpfs -o size=400m,mode=700 none ` + c.disk + `
 				./rookery up --state chip --kernels 3
 				trap './rookery down --state chip' EXIT
 				./rookery exec --state chip --dir job ./patient <>go >out 2>said &

@@ -253,7 +253,9 @@ func (s *session) takeReport(r folder.Report) error {
 	if r.Failure != "" {
 		return errors.New(r.Failure)
 	}
-	if !slices.Contains(s.result.Notes, r.Note) && len(s.result.Notes) < mostNotes {
+	if r.Urgent && s.job.Say != nil {
+		s.job.Say(r.Note)
+	} else if !slices.Contains(s.result.Notes, r.Note) && len(s.result.Notes) < mostNotes {
 		s.note("%s", r.Note)
 	}
 	return nil

@@ -96,7 +96,11 @@ type Offer struct {
 }
 
 // A Report is something that a server has to say to the user: a Note, or the Failure with which it has stopped.
-type Report struct{ Note, Failure string }
+type Report struct {
+	Note, Failure string
+	// Urgent says that the Note is why the job waits, and so cannot wait for its end.
+	Urgent bool
+}
 
 // Reports is a queue from servers to a client.
 type Reports chan Report

@@ -62,7 +62,7 @@ func (s *server) explainWait(format string, args ...any) {
 	s.explainedAt = time.Now()
 	note := fmt.Sprintf(format, args...)
 	for _, share := range s.pool.sharesOf(s) {
-		share.report(Report{Note: note})
+		share.report(Report{Note: note, Urgent: true})
 	}
 	if s.config.Log != nil {
 		s.config.Log(note)

@@ -1,1 +1,0 @@
-../rigs/chip-of-ra10.py

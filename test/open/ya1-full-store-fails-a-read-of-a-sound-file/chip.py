@@ -1,1 +1,0 @@
-../rigs/chip-of-ya1.py
