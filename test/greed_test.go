@@ -32,7 +32,7 @@ func TestHostMemory(t *testing.T) {
 	begin(t, on(t, chip, "exec", "--via", "2", greed, "endless", "0")).ends(137, "ran out of", "--host-memory")
 	begin(t, on(t, chip, "exec", "--via", "3", greed, "endless_shared", "0")).ends(137, "--host-memory")
 	begin(t, on(t, chip, "exec", greed, "too_many_files", "100")).ends(0, "ENOSPC", "--host-memory")
-	large := begin(t, on(t, chip, "exec", "--via", "2", greed, "hold", "170"))
+	large := begin(t, on(t, chip, "exec", "--via", "2", greed, "hold", "190"))
 	large.await("ready")
 	unharmed(t, chip, before)
 
@@ -171,16 +171,6 @@ func TestPoolsFollowTheHosts(t *testing.T) {
 	large.enter("\n")
 	expect(t, "the large job", large.ends(0), "ready\nok\n")
 	begin(t, on(t, hosts[0], "exec", greed, "keep_on", moved)).ends(137, "--host-memory")
-
-	// One of the last three is never removed. Its kernels must not bring its memory to those who stand in.
-	_ = running[2].cmd.Process.Kill()
-	if !eventually(func() bool { return total() < small*3/4 }) {
-		t.Fatalf("two hosts have %d MiB for guests, and three had %d", total(), small)
-	}
-	start(2, "300MiB")
-	if !eventually(func() bool { return total() > small*3/4 }) {
-		t.Fatalf("with the third host back, guests have %d MiB for %d", total(), small)
-	}
 }
 
 // Checkpoints keep every file on three disks, which here have room for far less than the chip's memory.

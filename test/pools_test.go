@@ -3,26 +3,40 @@ package test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"rookery/internal/harness/rig"
 )
 
-// The second host presides meanwhile, and tells of pools without the first. That one has missed nobody when it wakes.
-func TestThePoolsAreWholeAgainAfterTheFirstHostWasPaused(t *testing.T) {
+// The first host is paused, and the second presides meanwhile. Every kernel keeps its pool, so a guest can have most of that on a
+// stand-in whose own guest has most of its own.
+func TestAFaultChangesNoPool(t *testing.T) {
 	t.Parallel()
-	c := (&cluster{t: t, flags: []string{"--host-memory", "512m"}}).found(3, threeKernels)
+	needDisk(t)
+	c := (&cluster{t: t, flags: []string{"--host-memory", "320m"}}).found(3, threeKernels)
+	program := compile(t, crossCompiler, "testdata/heap.c")
 	total := func() string {
 		line, _, _ := strings.Cut(run(t, on(t, c.hosts[1], "exec", "--via", "1", "cat", "/proc/meminfo")), "\n")
 		return line
 	}
 	atFirst := total()
+	var guests []*session
 	func() {
 		for _, pid := range processesNaming(c.hosts[0].State + "\x00") {
 			resume, _ := rig.Pause(pid) // it may have ended
 			defer resume()
 		}
-		waitUntil(t, "the pools lack the paused host", func() bool { return total() != atFirst })
+		time.Sleep(4 * time.Second) // the length of the fault before the guests come
+		for _, core := range []string{"1", "2", "0"} {
+			guests = append(guests, begin(t, on(t, c.hosts[1], "exec", "--via", "1", program, core, "130")))
+			guests[len(guests)-1].await("round 1\n")
+		}
+		expect(t, "the chip's memory during the fault", total(), atFirst)
 	}()
 	awaitWhole(t, c.hosts[1])
-	waitUntil(t, "the chip has all its memory again", func() bool { return total() == atFirst })
+	expect(t, "the chip's memory after it", total(), atFirst)
+	for _, guest := range guests {
+		guest.stdin.Close()
+		guest.ends(0)
+	}
 }

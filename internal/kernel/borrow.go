@@ -18,13 +18,11 @@ import (
 
 // A kernel that is short of memory borrows allowance (vm/allowance.go) from the others of its pool. Nothing is ever paid
 // back: a lender that is short borrows in its turn. When none has any to lend, all drop their copies of pages, store their files, and send
-// back those of other pools. If that is not enough, calls are refused if files are to blame, and otherwise the largest process of the largest job is killed.
+// back those of other pools. If that is not enough, calls are refused if files are to blame, and otherwise the largest process of the largest job
+// that is beyond its promise (promise.go) is killed. If none is, the kernel goes into debt.
 //
 // Invariant: nothing is refused or killed until every kernel of the pool has answered, and no call is refused on
 // answers that are older than it. So a kernel that is paused or cut off costs time, and never a process.
-//
-// Invariant: nothing is refused or killed for memory that a stand-in has brought into the pool, or taken out of its guests' reach.
-// The kernel goes into debt (vm/regroup.go), or waits until the pools are made anew.
 //
 // Invariant: no call waits long for a kill. The victim may be making that call, or be queued behind it.
 
@@ -35,8 +33,6 @@ const (
 	retryGap = 10 * node.Millisecond
 	// killPatience is how many times it does so while calls wait. They are counted and not timed, so a pause uses none of it up.
 	killPatience = 100
-	// crowdedGap is how long it waits while a stand-in has the memory.
-	crowdedGap = 200 * node.Millisecond
 )
 
 // reviewMemory follows each entry, and each step that has taken the kernel's memory above its mark.
@@ -48,6 +44,9 @@ func (k *Kernel) reviewMemory() {
 	m.Review(k.table.ReportUsage())
 	if t := k.table.Current; t != nil && m.Pooled() && m.Overdrawn() {
 		t.Attention = true // so it waits, and takes no quick path
+	}
+	if m.Brakes() {
+		k.table.AttendToBrake()
 	}
 	if m.Exhausted() {
 		k.killLargest()
@@ -104,7 +103,6 @@ func (b *borrower) Serve(t *node.Task) (any, error) {
 	countOverhead(n)
 	if !m.Short() {
 		*b = borrower{} // a loan that comes later still counts
-		m.SetCrowded(false)
 	}
 	if b.round.Len() == 0 {
 		if n.Now() < b.deadline {
@@ -137,7 +135,7 @@ func (b *borrower) begin(n *node.Node) {
 	b.version = n.Pools.Version
 	first := int(n.Random() % uint64(len(pool)))
 	b.unasked = slices.Concat(pool[first:], pool[:first])
-	b.forFiles = !b.killing && !m.Overdrawn() && m.MostlyFiles()
+	b.forFiles = (b.forFiles || !b.killing) && !m.Overdrawn() && m.MostlyFiles()
 }
 
 func (b *borrower) askMore(t *node.Task) {
@@ -151,71 +149,55 @@ func (b *borrower) askMore(t *node.Task) {
 // conclude ends a pass after which the kernel is still short.
 func (b *borrower) conclude(n *node.Node) {
 	var sum loan
-	var strangers uint64 // what those hold that would be in another pool, but for a fault
-	var held uint64      // by this kernel's processes
 	costs := make(caps.Costs, n.Kernels())
 	for i := range b.round.Len() {
 		answer, _ := b.round.Answer(i)
 		l := answer.(loan)
 		sum.add(l)
 		costs[l.Lender] = l.PerOpenFile
-		if vm.Of(n).IsStranger(l.Lender) {
-			strangers += l.Charged
-		}
-		if l.Lender == n.ID {
-			held = l.Holdings.Bytes()
-		}
 	}
 	m, dropping, killing := vm.Of(n), b.dropping, b.killing
-	filesToBlame := sum.Refusable > sum.Charged/2
-	if killing && filesToBlame && sum.Bytes == 0 {
-		m.Pardon(held)
-	}
+	filesToBlame := sum.Refusable > sum.Charged/2 && !m.Overdrawn()
 	*b = borrower{kills: b.kills}
 	switch {
 	case sum.Bytes > 0: // there may be more
 		b.kills = 0
-	case filesToBlame && !m.Overdrawn() && !m.Awaited(): // so nobody is refused, and the copies can stay
+	case filesToBlame && !m.Awaited(): // so nobody is refused, and the copies can stay
 		m.Refuse()
 	case !dropping || !m.AskedInTime():
 		b.dropping = true
 	case sum.Allowance < n.PoolSize() || sum.Freeing: // a loan was on its way between two others, or will be possible soon
 		b.deadline = n.Now() + retryGap
-	case m.Overdraw(withoutMargins(n, sum.Charged)):
-		b.kills = 0
-	case strangers+m.LeftBehind() > n.PoolSize()/16:
-		m.SetCrowded(true)
-		b.deadline = n.Now() + crowdedGap
-	case filesToBlame && !m.Overdrawn():
-		m.Refuse()
-	case sum.Excused+n.ShareOf(n.ID) > n.PoolSize() && !filesToBlame && m.Overdraw(m.Excused()+n.ShareOf(n.ID)):
-		b.kills = 0
 	case !killing:
-		b.dropping, b.killing, b.costs = true, true, costs
+		b.dropping, b.killing, b.costs, b.forFiles = true, true, costs, filesToBlame
 	default:
-		b.kill(n, &sum.Holdings)
+		b.resolve(n, &sum, filesToBlame)
 	}
 }
 
-// withoutMargins is how much this kernel could have if the others kept no more than they use, or 0 if the pool has no kernel
-// that is away. Those keep margins too, and would leave its own guests less than they had.
-func withoutMargins(n *node.Node, charged uint64) uint64 {
-	if !slices.ContainsFunc(n.Pool(), n.Pools.Away.Has) {
-		return 0
+// resolve follows a pass that has found what everybody holds, and nothing to borrow.
+func (b *borrower) resolve(n *node.Node, sum *loan, filesToBlame bool) {
+	m := vm.Of(n)
+	charged := sum.Charged + m.Demand()
+	switch j := judge(n, &sum.Holdings, charged); {
+	case !filesToBlame && (j.beyond.Freeing || len(j.beyond.Jobs) > 0):
+		b.kill(n, &j.beyond)
+	case (filesToBlame || m.Demand() > 0) && !j.admitsFiles(n, sum.Refusable+m.Demand(), charged, filesToBlame):
+		if m.Refuse(); m.Overdrawn() {
+			m.Overdraw() // for the threads, which cannot be refused
+		}
+	default:
+		m.Overdraw()
+		b.kills = 0
 	}
-	size := n.PoolSize() / 16 * 15
-	return size - min(size, charged-min(charged, vm.Of(n).Charged()))
 }
 
 func (b *borrower) kill(n *node.Node, holdings *proc.Holdings) {
 	if victim, found := holdings.Victim(); found {
 		n.Tell(victim.Kernel, evict(victim))
 	}
-	b.kills, b.deadline = b.kills+1, n.Now()+retryGap
-	if m := vm.Of(n); len(holdings.Jobs) == 0 && !holdings.Freeing {
-		m.Refuse()
-	} else if b.kills > killPatience {
-		m.Dismiss()
+	if b.kills, b.deadline = b.kills+1, n.Now()+retryGap; b.kills > killPatience {
+		vm.Of(n).Dismiss()
 	}
 }
 
@@ -233,7 +215,7 @@ type loan struct {
 	Bytes                         uint64
 	Lender                        node.ID
 	Allowance, Charged, Refusable uint64
-	PerOpenFile, Excused          uint64
+	PerOpenFile                   uint64
 	Freeing                       bool
 	Holdings                      proc.Holdings
 }
@@ -253,7 +235,7 @@ func (r askLoan) answer(t *node.Task) loan {
 	countOverhead(t.Node)
 	l := loan{
 		Version: r.Version, Lender: t.Node.ID, Allowance: m.Allowance() - m.Debt(), Charged: m.Charged(), Refusable: m.Refusable(),
-		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Excused: m.Excused(), Freeing: m.Freeing(),
+		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Freeing: m.Freeing(),
 	}
 	if t.From != t.Node.ID {
 		l.Bytes = m.Lend(r.Bytes, r.ForFiles)
@@ -305,7 +287,7 @@ func (l loan) Install(n *node.Node) {
 func (l *loan) add(other loan) {
 	l.Bytes, l.Allowance = l.Bytes+other.Bytes, l.Allowance+other.Allowance
 	l.Charged, l.Refusable = l.Charged+other.Charged, l.Refusable+other.Refusable
-	l.Excused, l.Freeing = l.Excused+other.Excused, l.Freeing || other.Freeing
+	l.Freeing = l.Freeing || other.Freeing
 	l.Holdings.Add(other.Holdings)
 }
 

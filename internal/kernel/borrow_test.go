@@ -193,7 +193,7 @@ func TestCommandsAreCountedAsTheyCome(t *testing.T) {
 		return nil
 	}})
 	defer chip.Close()
-	finish, err := startExpecting(chip, "it made 8 processes\n", "kept")
+	finish, err := startExpecting(chip, "it made 9 processes\n", "kept")
 	if err == nil {
 		err = finish()
 	}

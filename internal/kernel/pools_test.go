@@ -3,7 +3,6 @@ package kernel_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,32 +104,12 @@ func TestALostHostKillsNothing(t *testing.T) {
 	})
 	t.Run("growing", func(t *testing.T) {
 		onTwoHosts(t, share, "grow_meanwhile 5", func(chip *sim.Chip, regroup func(message.Regroup)) error {
-			err, standingIn := chip.RunFor(2*time.Second), merged
-			standingIn.Away = []int{2, 3}
-			regroup(standingIn)
+			err := chip.RunFor(2 * time.Second)
+			regroup(merged)
 			err = errors.Join(err, chip.RunFor(3*time.Second))
 			regroup(apart)
 			return err
 		})
-	})
-}
-
-func TestAWaitForALostHostsMemoryIsShown(t *testing.T) {
-	t.Parallel()
-	const share = 6 << 20
-	onTwoHosts(t, share, "grow_meanwhile 5", func(chip *sim.Chip, regroup func(message.Regroup)) error {
-		shown := func() bool {
-			return slices.ContainsFunc([]int{0, 1, 2, 3}, func(id int) bool { return chip.Status(id).Kernels[0].Wait.Pool })
-		}
-		err := chip.RunFor(2 * time.Second)
-		regroup(message.Regroup{Of: []int{0, 0, 0, 0}, Shares: []uint64{share / 2, share / 2, share / 2, share / 2}, Away: []int{2, 3}})
-		err = errors.Join(err, chip.RunFor(3*time.Second))
-		during := shown()
-		regroup(message.Regroup{Of: []int{0, 0, 1, 1}, Shares: []uint64{share, share, share, share}})
-		if err = errors.Join(err, chip.RunFor(time.Second)); err == nil && (!during || shown()) {
-			return fmt.Errorf("shown during the fault: %t, and after it: %t", during, shown())
-		}
-		return err
 	})
 }
 
@@ -139,7 +118,7 @@ func TestPoolsThatComeBack(t *testing.T) {
 	t.Parallel()
 	const share = 6 << 20
 	apart := message.Regroup{Of: []int{0, 0, 1, 1}, Shares: []uint64{share, share, share, share}}
-	merged := message.Regroup{Of: []int{0, 0, 0, 0}, Shares: []uint64{share / 4, share / 4, share / 4, share / 4}, Away: []int{2, 3}}
+	merged := message.Regroup{Of: []int{0, 0, 0, 0}, Shares: []uint64{share / 4, share / 4, share / 4, share / 4}}
 	for _, args := range []string{"grow_on_less 9", "grow_afterwards 7"} {
 		t.Run(args, func(t *testing.T) {
 			onTwoHosts(t, share, args, func(chip *sim.Chip, regroup func(message.Regroup)) error {

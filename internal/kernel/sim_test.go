@@ -112,6 +112,10 @@ func startJob(chip *sim.Chip, want string, job message.Start) (func() error, err
 	if err != nil {
 		return nil, err
 	}
+	return startOn(client, want, job), nil
+}
+
+func startOn(client *sim.Client, want string, job message.Start) func() error {
 	client.Send(codec.Append(nil, job))
 	return func() error {
 		var output []byte
@@ -133,7 +137,7 @@ func startJob(chip *sim.Chip, want string, job message.Start) (func() error, err
 				return client.Close()
 			}
 		}
-	}, nil
+	}
 }
 
 func nodesOf(chip *sim.Chip, kernels int) []*node.Node {

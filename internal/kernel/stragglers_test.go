@@ -12,7 +12,6 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/machine"
 	"rookery/internal/replication/sim"
 	"rookery/internal/storage/image"
 )
@@ -31,11 +30,12 @@ type ending struct {
 
 // straggle runs testdata/stragglers.c. Its client returns no credit by itself, and calls heard with each message.
 func straggle(guest *program, seed uint64, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (ending, error) {
-	return straggleOn(guest.factory(sceneKernels, 0), seed, job, heard)
+	return straggleOn(sim.Options{Seed: seed, Factory: guest.factory(sceneKernels, 0)}, job, heard)
 }
 
-func straggleOn(kernels machine.Factory, seed uint64, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (e ending, _ error) {
-	chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: kernels, Patience: max(time.Minute, time.Duration(job.Timeout))})
+func straggleOn(options sim.Options, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (e ending, _ error) {
+	options.Kernels, options.Patience = sceneKernels, max(time.Minute, time.Duration(job.Timeout))
+	chip := sim.New(options)
 	defer chip.Close()
 	folder, err := serveFolder(chip)
 	if err != nil {
@@ -130,7 +130,7 @@ func TestAJobWaitsForItsLastStage(t *testing.T) {
 	}
 }
 
-// One of two hosts is away from the second second to the tenth, and the other is too small for both's guests.
+// Until the tenth second the host is too small for both processes, and has no disk for their pages.
 func TestAJobWaitsForAProcessThatWaitsForMemory(t *testing.T) {
 	t.Parallel()
 	const share = 6 << 20
@@ -140,17 +140,11 @@ func TestAJobWaitsForAProcessThatWaitsForMemory(t *testing.T) {
 		config.Cores[id].Pool, config.Cores[id].Share = id/2, share
 	}
 	eachSeed(t, 1, func(seed uint64) error {
-		e, err := straggleOn(guest.factoryOf(config), seed, message.Start{Args: []string{"populating"}}, func(chip *sim.Chip, _ *sim.Client, m any) {
-			if _, begins := m.(message.Attached); !begins {
-				return
+		options := sim.Options{Seed: seed, Factory: guest.factoryOf(config), HostMemory: 4 << 20}
+		e, err := straggleOn(options, message.Start{Args: []string{"populating"}}, func(chip *sim.Chip, _ *sim.Client, m any) {
+			if _, begins := m.(message.Attached); begins {
+				chip.After(10*time.Second, func() { chip.SetHostMemory(1 << 30) })
 			}
-			steward, _ := chip.Attach(0, sim.AnyInstance)
-			chip.After(2*time.Second, func() {
-				tell(steward, message.Regroup{Of: []int{0, 0, 0, 0}, Shares: slices.Repeat([]uint64{share / 2}, 4), Away: []int{2, 3}})
-			})
-			chip.After(10*time.Second, func() {
-				tell(steward, message.Regroup{Of: []int{0, 0, 1, 1}, Shares: slices.Repeat([]uint64{share}, 4)})
-			})
 		})
 		if err == nil && (e.output != len("late") || e.status != 0 || e.took < 10*time.Second) {
 			return fmt.Errorf("the job gave %+v", e)

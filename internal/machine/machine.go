@@ -61,6 +61,10 @@ const (
 // DiskSaves may be added to DiskSlowsWrites. It says that a checkpoint is meant to follow this window's inputs, after which any page can swell anew.
 const DiskSaves Disk = 1 << 4
 
+// DiskTakesNoPages may be added to any of those, for a machine with no files too. It says that the host's machines hold more than it has memory
+// for, and that no disk can take the rest. So it asks that processes wait to grow.
+const DiskTakesNoPages Disk = 1 << 5
+
 // Parts returns what d says of growth, and what has been added to that of writes.
 func (d Disk) Parts() (growth, writes Disk) {
 	return d % DiskSlowsWrites, d%DiskSaves - d%DiskSlowsWrites
@@ -206,7 +210,7 @@ type Hints struct {
 	Behind bool
 	// Paced says that timers start most of its work, so that it can well be late for them, and for messages.
 	Paced bool
-	// Crowded says that some of its work waits for memory that a fault has taken away. It is only shown.
+	// Crowded says that some of its work waits because of DiskTakesNoPages. It is only shown.
 	Crowded bool
 	// Queued and Usage are only shown too.
 	Queued Queued

@@ -8,6 +8,6 @@
 
 **Fix** Whoever presides tells them every 5 s, whatever they are. Kernel 0 already ignores those that it has. To notice the pause was not chosen, since a host can be missed without one. [who-is-killed.md](../who-is-killed.md) has the larger design.
 
-**Test** `TestThePoolsAreWholeAgainAfterTheFirstHostWasPaused`.
+**Test** `TestAFaultChangesNoPool`, since a pause now changes no pool.
 
 **Cost** On three hosts or more, kernel 0 has one more client every 5 s, whose message has two numbers for each kernel. That was not timed.

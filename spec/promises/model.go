@@ -1,5 +1,5 @@
-// Package promises is an exhaustive model of who may be killed for memory while hosts change. It is of a design that is not
-// built yet: journal/who-is-killed.md.
+// Package promises is an exhaustive model of who may be killed for memory while hosts change. journal/who-is-killed.md
+// has the design, and says where internal/kernel/promise.go differs.
 //
 // Three kernels begin on two hosts of unequal size. A host may be silent for a while, and the other then stands in. The hosts change
 // twice at most: a small one is added and gets two kernels, it is replaced, or all but the first are removed. Each of two jobs begins at any
@@ -20,7 +20,7 @@ import "rookery/spec/search"
 // A Variant is the design, or a way to get it wrong.
 type Variant uint8
 
-// The variants. All but the last three stand for what the code does today.
+// The variants. All but the last three stand for what 0.4.0 did.
 const (
 	Correct Variant = iota
 	// PoolsFollowStandIns judges a job by the host that happens to run its kernel (qa8).

@@ -38,8 +38,7 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 	case len(w.Kernels) > 0:
 		return "an answer from kernels " + spans(w.Kernels)
 	case w.Pool:
-		return "memory for a guest, which a host that stands in for another cannot give until that is back or has been removed: " +
-			describeSeats(c.All(), all, "some kernels are away from their hosts")
+		return "memory for a guest, since its host holds more than fits its --host-memory and has no disk for the rest: give it room in /var/tmp, or end a job"
 	}
 	return ""
 }

@@ -15,7 +15,7 @@ import (
 	"rookery/internal/wait"
 )
 
-// The pools of memory follow the kernels, when the hosts change and while one is out and others stand in for it. The presiding
+// The pools of memory follow the members, and not where kernels run: one on a stand-in goes on borrowing from its own pool. The presiding
 // controller works them out, and hands them to kernel 0 as a client would. So they reach every kernel through its log, in one
 // order, and a replay has them at the same point.
 
@@ -30,7 +30,7 @@ const (
 func (c *Chip) keepPools(ctx context.Context, st *controller.Controller, first bool) {
 	var told message.Regroup
 	var toldAt time.Time
-	founded, standingIn := c.firstPools(), !first
+	founded := c.firstPools()
 	if first {
 		told, toldAt = founded, time.Now()
 	}
@@ -38,25 +38,20 @@ func (c *Chip) keepPools(ctx context.Context, st *controller.Controller, first b
 		last, _ := st.Heard(host)
 		return last.Memory
 	}
+	isUnknown := func(host int) bool { return memoryOf(host) == 0 }
 	hasShrunk := func(host int) bool { // a founder may have been replaced by a host with less memory
-		return host < len(c.HostMemory) && memoryOf(host) != 0 && memoryOf(host) < c.HostMemory[host]
+		return host < len(c.HostMemory) && !isUnknown(host) && memoryOf(host) < c.HostMemory[host]
 	}
 	for wait.Sleep(ctx, poolsEvery) {
 		r := c.Membership()
 		layout := r.Layout()
-		heard := st.HeardMembers(layout)
-		if !st.Presides(r) || 2*len(heard) <= len(layout.Members()) {
-			told, standingIn = message.Regroup{}, true
+		if !st.Presides(r) || 2*len(st.HeardMembers(layout)) <= len(layout.Members()) {
+			told = message.Regroup{}
 			continue
 		}
-		var away map[int]int
-		if standingIn || len(heard) < len(layout.Members()) || len(st.Advice().Ailing) > 0 {
-			away = c.standIns(ctx, layout, heard)
-		}
-		standingIn = len(away) > 0
-		pools, known := founded, true
-		if standingIn || layout.Version() > 0 || slices.ContainsFunc(heard, hasShrunk) {
-			pools, known = c.poolsOn(layout, away, memoryOf)
+		pools, known := founded, !slices.ContainsFunc(layout.Members(), isUnknown)
+		if layout.Version() > 0 || slices.ContainsFunc(layout.Members(), hasShrunk) {
+			pools, known = c.poolsOn(layout, memoryOf)
 		}
 		if !known || pools.Equal(told) && time.Since(toldAt) < poolsAgain {
 			continue
@@ -68,22 +63,6 @@ func (c *Chip) keepPools(ctx context.Context, st *controller.Controller, first b
 	}
 }
 
-// standIns returns the host of each kernel that runs elsewhere than its own instance is.
-func (c *Chip) standIns(ctx context.Context, layout replica.Layout, hosts []int) map[int]int {
-	ids := slices.DeleteFunc(c.All(), func(id int) bool {
-		return !slices.Contains(hosts, layout.HostOf(id)) || layout.Keepers() > 0 && !layout.IsKeeper(id)
-	})
-	away := map[int]int{}
-	for _, inst := range c.query(ctx, ids, controller.Glance) {
-		for _, k := range inst.leads {
-			if host := layout.HostOf(inst.ID); host != layout.HostOf(k.ID) {
-				away[k.ID] = host
-			}
-		}
-	}
-	return away
-}
-
 func (c *Chip) firstPools() (pools message.Regroup) {
 	for _, core := range c.kernelConfig().Cores {
 		pools.Of, pools.Shares = append(pools.Of, core.Pool), append(pools.Shares, core.Share)
@@ -92,18 +71,13 @@ func (c *Chip) firstPools() (pools message.Regroup) {
 }
 
 // poolsOn reports false if the memory of some host is not known yet.
-func (c *Chip) poolsOn(layout replica.Layout, away map[int]int, memoryOf func(host int) config.Bytes) (pools message.Regroup, known bool) {
+func (c *Chip) poolsOn(layout replica.Layout, memoryOf func(host int) config.Bytes) (pools message.Regroup, known bool) {
 	wanted, instances := map[int]float64{}, map[int]int{}
 	for id := range layout.Instances() {
-		host, moved := away[id]
-		if !moved {
-			host = layout.HostOf(id)
-		}
+		host := layout.HostOf(id)
 		instances[host]++
 		if !layout.IsKeeper(id) {
-			if pools.Of = append(pools.Of, host); moved {
-				pools.Away = append(pools.Away, id)
-			}
+			pools.Of = append(pools.Of, host)
 			wanted[host] += float64(c.Core(id).Memory)
 		}
 	}

@@ -226,15 +226,9 @@ func regroup(n *node.Node, from machine.Peer, pools message.Regroup) {
 	var present message.Regroup
 	for _, id := range n.Everyone() {
 		present.Of, present.Shares = append(present.Of, n.PoolOf(id)), append(present.Shares, n.ShareOf(id))
-		if n.Pools.Away.Has(id) {
-			present.Away = append(present.Away, int(id))
-		}
 	}
 	if !pools.Equal(present) {
 		notice := vm.Regroup{Pools: node.Pools{Version: n.Pools.Version + 1, Of: pools.Of, Shares: pools.Shares}}
-		for _, id := range pools.Away {
-			notice.Pools.Away.Add(node.ID(id))
-		}
 		for _, id := range n.Everyone() {
 			n.Tell(id, notice)
 		}

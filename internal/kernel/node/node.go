@@ -149,6 +149,8 @@ type Node struct {
 	Thread int32
 	// Pools is zero until the hosts have changed.
 	Pools Pools
+	// earlierPools are all the versions before those.
+	earlierPools []Pools
 
 	clock    clock
 	fine     fineClock

@@ -5,30 +5,32 @@ import "cmp"
 // FirstAllowance is the memory that a kernel starts with. Over all kernels, it adds up to what guests can use.
 func (c *Core) FirstAllowance() uint64 { return cmp.Or(c.Share, c.Memory) }
 
-// Pools takes the place of each core's Pool and Share, once kernels have moved between hosts.
+// Pools takes the place of each core's Pool and Share, once the hosts have changed. A fault changes no pool.
 type Pools struct {
 	Version int
 	Of      []int // by kernel, as are the shares
 	Shares  []uint64
-	// Away are the kernels that run on a host which only stands in for theirs.
-	Away Set
+}
+
+// A place is a kernel's in one version of the pools.
+type place struct {
+	kernel ID
+	pool   int
+	share  uint64
+}
+
+func (n *Node) placeIn(pools *Pools, id ID) place {
+	if pools.Version == 0 {
+		return place{id, n.Config.Cores[id].Pool, n.Config.Cores[id].FirstAllowance()}
+	}
+	return place{id, pools.Of[id], pools.Shares[id]}
 }
 
 // ShareOf is a kernel's FirstAllowance in the present pools.
-func (n *Node) ShareOf(id ID) uint64 {
-	if n.Pools.Version == 0 {
-		return n.Config.Cores[id].FirstAllowance()
-	}
-	return n.Pools.Shares[id]
-}
+func (n *Node) ShareOf(id ID) uint64 { return n.placeIn(&n.Pools, id).share }
 
 // PoolOf names the pool that a kernel is in.
-func (n *Node) PoolOf(id ID) int {
-	if n.Pools.Version == 0 {
-		return n.Config.Cores[id].Pool
-	}
-	return n.Pools.Of[id]
-}
+func (n *Node) PoolOf(id ID) int { return n.placeIn(&n.Pools, id).pool }
 
 // Pool lists the kernels that lend memory to this one, and itself.
 func (n *Node) Pool() (pool Set) {

@@ -22,8 +22,9 @@ type Holding struct {
 	Job   node.Name
 	Bytes uint64
 	Parts []Portion
-	// Excused is the part of Bytes that does not count when the pool chooses a victim (vm/regroup.go).
-	Excused uint64
+	// Limit is the Memory of its Quota, and Cohort the version of the pools under which it began.
+	Limit  uint64
+	Cohort int
 }
 
 // A Victim is a process that holds so many Bytes, and the kernel on which it holds the most.
@@ -36,8 +37,6 @@ type Victim struct {
 // A Portion is what one process holds on one kernel.
 type Portion struct {
 	Victim
-	// Blamed is the part of Bytes that is not excused.
-	Blamed int64
 	// Bias is what its oom_score_adj adds, once for the whole process.
 	Bias int64
 }
@@ -129,14 +128,9 @@ func (k *Table) Holdings(costs caps.Costs) Holdings {
 		if costs != nil && p.atHome() && p.attributes.Command != nil && p.attributes.Command.holders == 1 {
 			part.Bytes += p.attributes.Command.cost()
 		}
-		h.addPortion(p.Job, part, min(part.Bytes, p.Space.Excused()))
+		h.add(Holding{p.Job, part.Bytes, []Portion{part}, p.quota.Memory, p.quota.cohort})
 	}
 	return h
-}
-
-func (h *Holdings) addPortion(job node.Name, part Portion, excused uint64) {
-	part.Blamed = int64(part.Bytes - excused)
-	h.add(Holding{job, part.Bytes, []Portion{part}, excused})
 }
 
 // Add adds those of another kernel.
@@ -150,24 +144,30 @@ func (h *Holdings) Add(other Holdings) {
 func (h *Holdings) add(one Holding) {
 	i := slices.IndexFunc(h.Jobs, func(other Holding) bool { return other.Job == one.Job })
 	if i < 0 {
-		i, h.Jobs = len(h.Jobs), append(h.Jobs, Holding{Job: one.Job})
+		i, h.Jobs = len(h.Jobs), append(h.Jobs, Holding{Job: one.Job, Limit: one.Limit, Cohort: one.Cohort})
 	}
 	h.Jobs[i].Bytes += one.Bytes
-	h.Jobs[i].Excused += one.Excused
 	h.Jobs[i].Parts = append(h.Jobs[i].Parts, one.Parts...)
 }
 
 // largest weighs each process by what it holds on all the kernels together.
 func (h Holding) largest() Victim {
-	bytes, blamed := map[PID]uint64{}, map[PID]int64{}
+	bytes := map[PID]uint64{}
 	for _, part := range h.Parts {
 		bytes[part.PID] += part.Bytes
-		blamed[part.PID] += part.Blamed
 	}
 	worst := slices.MaxFunc(h.Parts, func(a, b Portion) int {
-		return cmp.Or(cmp.Compare(blamed[a.PID]+a.Bias, blamed[b.PID]+b.Bias), cmp.Compare(a.Blamed, b.Blamed))
+		return cmp.Or(cmp.Compare(int64(bytes[a.PID])+a.Bias, int64(bytes[b.PID])+b.Bias), cmp.Compare(a.Bytes, b.Bytes))
 	})
 	return Victim{worst.Kernel, worst.PID, bytes[worst.PID]}
+}
+
+// LargestPart is the most that one of its processes holds on one kernel.
+func (h Holding) LargestPart() (bytes uint64) {
+	for _, part := range h.Parts {
+		bytes = max(bytes, part.Bytes)
+	}
+	return bytes
 }
 
 // Bytes is what all the jobs hold.
@@ -183,7 +183,7 @@ func (h *Holdings) Victim() (_ Victim, found bool) {
 	if h.Freeing || len(h.Jobs) == 0 {
 		return Victim{}, false
 	}
-	return slices.MaxFunc(h.Jobs, func(a, b Holding) int { return cmp.Compare(a.Bytes-a.Excused, b.Bytes-b.Excused) }).largest(), true
+	return slices.MaxFunc(h.Jobs, func(a, b Holding) int { return cmp.Compare(a.Bytes, b.Bytes) }).largest(), true
 }
 
 // Condemn kills a process for want of memory.
@@ -200,3 +200,18 @@ func (p *Process) noteCondemned() {
 
 // culled reports that a fork would only take the place of what has just been killed.
 func (a *Account) culled(n *node.Node) bool { return n.Now() < a.culledUntil && vm.Of(n).Short() }
+
+// AttendToBrake has the threads whose spaces are Braked come to where they wait for that.
+func (k *Table) AttendToBrake() {
+	for _, p := range k.Processes() {
+		if p.Space.Braked() {
+			p.alertThreads()
+		}
+	}
+}
+
+func (p *Process) alertThreads() {
+	for _, t := range p.threads {
+		t.Attention = true
+	}
+}

@@ -28,7 +28,12 @@ type Quota struct {
 	Memory uint64
 	// Threads counts the first thread of each process too.
 	Threads int
+
+	// cohort is the version of the pools under which the job began. That bounds it together with others: see node/promise.go.
+	cohort int
 }
+
+func (q Quota) needsLedger() bool { return q.Memory != 0 || q.Threads != 0 }
 
 const (
 	// usageStep is by how much a kernel's memory may grow before it measures the jobs that have a quota.
@@ -75,8 +80,9 @@ func (r *Root) Breaches() []string {
 
 // openLedger is for a job's first process.
 func (p *Process) openLedger(quota Quota) *ledger {
+	quota.cohort = p.table.node.Pools.Version
 	p.setQuota(quota)
-	if quota == (Quota{}) {
+	if !quota.needsLedger() {
 		return nil
 	}
 	l := &ledger{job: p.Job, quota: quota, threads: 1, usage: map[node.ID]usage{}, allowed: quota.Memory}
@@ -140,9 +146,7 @@ func (k *Table) ReportUsage() (step uint64) {
 func (t *tenant) hold() {
 	t.unjudged++
 	for _, p := range t.processes {
-		for _, thread := range p.threads {
-			thread.Attention = true
-		}
+		p.alertThreads()
 	}
 }
 
@@ -320,7 +324,7 @@ func (c *condemn) Serve(t *node.Task) (any, error) {
 
 // enrolThread returns nil if the process's job may have one more thread, or EAGAIN, or ErrWait.
 func (p *Process) enrolThread(t *node.Task, ask *node.Ask) error {
-	if p.quota == (Quota{}) {
+	if !p.quota.needsLedger() {
 		return nil
 	}
 	return ask.Do(t, p.Job.Home, admitThread{p.Job})
@@ -328,7 +332,7 @@ func (p *Process) enrolThread(t *node.Task, ask *node.Ask) error {
 
 // dischargeThread undoes enrolThread. It returns nil or ErrWait.
 func (p *Process) dischargeThread(t *node.Task, ask *node.Ask) error {
-	if p.quota == (Quota{}) {
+	if !p.quota.needsLedger() {
 		return nil
 	}
 	return ask.Do(t, p.Job.Home, discharge{p.Job})

@@ -87,7 +87,7 @@ func (r *reckoning) step(t *node.Task, kernels node.Set, ask askClaims) (h Holdi
 	for i, share := range vm.Divide(all.Uses, func(id vm.ObjectID) uint64 { return sizes[id] + copies[id] }) {
 		part := all.Parts[i]
 		part.Bytes += share
-		h.addPortion(ask.Job, part, 0)
+		h.add(Holding{Job: ask.Job, Bytes: part.Bytes, Parts: []Portion{part}})
 	}
 	return h, memory, nil
 }

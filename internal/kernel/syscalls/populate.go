@@ -23,7 +23,7 @@ func (p *populating) step(c *Call) error {
 	for pages := 0; p.next < p.end; pages++ {
 		if pages == pagesPerStep {
 			return c.Task.WakeAt(c.Node.Now() + 1)
-		} else if err := vm.AwaitSolvency(c.Task); err != nil {
+		} else if err := c.Thread.Process.Space.AwaitSolvency(c.Task); err != nil {
 			return err
 		}
 		switch err := p.touch(c); err {

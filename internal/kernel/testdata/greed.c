@@ -419,8 +419,7 @@ static void draw_in(long mib) {
     long before = total_mib();
     int far = file_on(0, mib), near = file_on(2, mib);
     AWAIT(total_mib() < before);
-    DIES(CHILD(2, rewrite(OK(mmap(NULL, mib * MIB, PROT_WRITE, MAP_SHARED, far, 0)), mib)), SIGKILL);
-    sleep_ms(1100); /* for a second after a kill, its job may not fork */
+    DIES(CHILD(2, rewrite(OK(mmap(NULL, mib * MIB, PROT_WRITE, MAP_SHARED, far, 0)), mib)), SIGBUS);
     for (int round = 0; round < 3; round++) EXITS(CHILD(2, memset(private_memory(MIB / 4), 1, MIB / 4); sleep_ms(100)), 0);
     DIES(CHILD(2, rewrite(OK(mmap(NULL, mib * MIB, PROT_WRITE, MAP_SHARED, far, 0)), mib)), SIGBUS);
     close(far), close(near);

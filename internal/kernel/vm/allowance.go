@@ -10,23 +10,20 @@ import (
 // A kernel may use as much memory as its allowance. That starts as its share of a pool, and the kernels of a pool lend
 // to each other (../borrow.go). A kernel in no pool has its core's memory, and no more.
 //
-// Invariant: the allowances of a pool, with the loans that are on their way, add up to its shares. A kernel that is
+// Invariant: the allowances of a pool less their debts, with the loans that are on their way, add up to its shares. A kernel that is
 // over its allowance runs no thread past its next trap. So a pool is overdrawn only by what single steps take.
 
 type allowance struct {
 	bytes uint64
-	// debt is 0 but after a change of hosts, or where files have overdrawn the pool: see regroup.go.
+	// debt is the part of that which the pool does not cover: see regroup.go.
 	debt       uint64
 	collecting bool
-	// ownPool is that of the kernel's own host, as it last was there.
-	ownPool pool
 	// margin is what a kernel keeps for page faults, which cannot be refused. It borrows when it has less. It follows the present share.
 	margin uint64
 	// mark is the Used above which the kernel must look at its memory, and step how far ahead of Used that may be, or 0.
 	mark, step uint64
 	// overhead is what other packages keep for guests.
 	overhead uint64
-	crowded  bool // see SetCrowded
 	// dryUntil is the time until which the pool is taken to have nothing to lend. It is 0 once the kernel is no longer short.
 	dryUntil int64
 	// refused are those who waited for room, while they learn that there is none. With lenient, they may use up the margin.
@@ -165,7 +162,7 @@ func (m *Memory) leftToProcesses() uint64 {
 	return kept - min(kept, m.Charged()-m.Refusable())
 }
 
-func (m *Memory) keptFromFiles() uint64 { return m.node.Self().Share / 8 }
+func (m *Memory) keptFromFiles() uint64 { return m.node.ShareOf(m.node.ID) / 8 }
 
 // BeginAsking says that the borrower begins a pass.
 func (m *Memory) BeginAsking() { m.allowance.latecomer = false }
@@ -176,15 +173,18 @@ func (m *Memory) AskedInTime() bool { return !m.allowance.latecomer }
 // Awaited reports that some call or thread waits for a loan.
 func (m *Memory) Awaited() bool { return m.allowance.waiters.Waiting() }
 
+// Demand is the most bytes that any such call wants for files.
+func (m *Memory) Demand() uint64 { return m.allowance.demand }
+
 // Freeing reports that the pages of some file are about to come free.
 func (m *Memory) Freeing() bool { return m.allowance.destroying > 0 }
 
-// AwaitSolvency holds a thread back while its kernel is overdrawn. It returns nil or ErrWait.
-func AwaitSolvency(t *node.Task) error {
-	if m := Of(t.Node); m.Pooled() && m.Overdrawn() {
+// AwaitSolvency holds a thread back while its kernel is overdrawn, or its space is Braked. It returns nil or ErrWait.
+func (s *Space) AwaitSolvency(t *node.Task) error {
+	if m := s.memory; m.Pooled() && m.Overdrawn() {
 		return m.awaitLoan(t)
 	}
-	return nil
+	return s.AwaitHost(t)
 }
 
 func (m *Memory) awaitLoan(t *node.Task) error {
@@ -221,13 +221,10 @@ func (m *Memory) setMark() {
 	if a.step != 0 {
 		a.mark = min(a.mark, m.Used()+a.step)
 	}
+	if m.brake.on {
+		a.mark = min(a.mark, m.Used()+brakeStep)
+	}
 }
-
-// SetCrowded says whether the kernel's borrower has resolved to wait for the end of a fault.
-func (m *Memory) SetCrowded(crowded bool) { m.allowance.crowded = crowded }
-
-// Crowded is what SetCrowded was last told.
-func (m *Memory) Crowded() bool { return m.allowance.crowded }
 
 // SetOverhead says how much other packages keep for guests.
 func (m *Memory) SetOverhead(bytes uint64) { m.allowance.overhead = bytes }

@@ -22,6 +22,7 @@ const mostEachWindow = 1 << 20
 
 // NoteDisk takes what a window says.
 func (m *Memory) NoteDisk(disk machine.Disk) {
+	m.setBrake(disk&machine.DiskTakesNoPages != 0)
 	before, saves := m.writes, disk&machine.DiskSaves != 0
 	disk, m.writes = disk.Parts()
 	if before == 0 && m.writes != 0 || m.writes == machine.DiskSlowsWrites && (saves || before != m.writes) {

@@ -1,8 +1,6 @@
 package vm
 
 import (
-	"slices"
-
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
@@ -12,12 +10,7 @@ import (
 // the old pools are void. One that already uses more keeps that, as a debt, and collects it from what the others can spare. So a
 // host that has taken in more than fits kills nothing for it, and has nothing to lend until enough has come free.
 //
-// What came free may be wanted again, by a guest that takes and gives back. So where a process is older than the change, the kernel
-// may go back into debt, up to the allowance that it had. That is its last resort. It ends with those processes, or when the pool is
-// again as good as any that they have known.
-//
-// What those processes held at the change counts against nobody. A victim is chosen by what has been taken since. And if it leaves the pool
-// less than one share, each kernel may go into debt for its own.
+// A kernel also goes into debt when its pool is dry and nobody is beyond a promise (../promise.go).
 //
 // Invariant: in each version, the allowances of a pool less its debts, with what is on its way, add up to its shares.
 // Nothing passes between kernels of different versions. spec/allowance is the model.
@@ -33,18 +26,8 @@ func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 	if !m.Pooled() {
 		return
 	}
-	a, before := &m.allowance, presentPool(n)
-	if !n.Pools.Away.Has(n.ID) {
-		a.ownPool = before
-		a.ownPool.kernels = slices.DeleteFunc(n.Pool(), n.Pools.Away.Has)
-	}
-	n.Pools = r.Pools
-	share, after, files := n.ShareOf(n.ID), presentPool(n), map[ObjectID]bool{}
-	for _, name := range m.spaceNames() {
-		s := m.spaces[name]
-		shared, _ := s.SharedWeight(files)
-		s.assurance.regroup(before, after, a.bytes+2*a.margin, s.Proportional()+shared) // it may have been about to borrow
-	}
+	n.SetPools(r.Pools)
+	a, share := &m.allowance, n.ShareOf(n.ID)
 	a.margin = marginFor(share)
 	a.bytes = max(share, m.Charged()+m.expected+2*a.margin)
 	a.debt, a.dryUntil, a.latecomer = a.bytes-share, 0, true // a pass that is under way proves nothing
@@ -58,70 +41,6 @@ func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 	m.collect()
 }
 
-// A pool is the kernels that share so many bytes.
-type pool struct {
-	kernels node.Set
-	size    uint64
-}
-
-func presentPool(n *node.Node) pool { return pool{n.Pool(), n.PoolSize()} }
-
-// An assurance is the allowance up to which a kernel may go into debt while it has some address space.
-type assurance struct {
-	bytes uint64
-	// held is the most that the space has had at a change for the worse.
-	held uint64
-	// best has the kernels that were in every pool that the space has known, and the largest size. It is zero until one was worse.
-	best pool
-	// pardoned says that Pardon has raised the bytes.
-	pardoned bool
-}
-
-func (a *assurance) regroup(before, after pool, allowance, held uint64) {
-	if a.best.size != 0 {
-		before = pool{common(before.kernels, a.best.kernels), max(before.size, a.best.size)}
-	}
-	if after.size >= before.size && len(common(after.kernels, before.kernels)) == len(after.kernels) {
-		*a = assurance{}
-	} else {
-		a.bytes, a.held, a.best = max(a.bytes, allowance), max(a.held, held), pool{slices.Clone(before.kernels), before.size}
-	}
-}
-
-// Excused is what the space held when its pool became worse.
-func (s *Space) Excused() uint64 { return s.assurance.held }
-
-// Excused is how much of that all the kernel's spaces still hold.
-func (m *Memory) Excused() (bytes uint64) {
-	for _, name := range m.spaceNames() {
-		if s := m.spaces[name]; s.Excused() > 0 {
-			bytes += min(s.Excused(), s.Weight())
-		}
-	}
-	return bytes
-}
-
-func common(a, b node.Set) node.Set {
-	return slices.DeleteFunc(slices.Clone(a), func(id node.ID) bool { return !b.Has(id) })
-}
-
-// IsStranger reports that a kernel of this one's pool would be in another, but for a fault.
-func (m *Memory) IsStranger(id node.ID) bool {
-	if n := m.node; !n.Pools.Away.Has(n.ID) {
-		return n.Pools.Away.Has(id)
-	}
-	return !m.allowance.ownPool.kernels.Has(id)
-}
-
-// LeftBehind is by how much this kernel's own pool is larger than that of the host which stands in for it.
-func (m *Memory) LeftBehind() uint64 {
-	n, own := m.node, m.allowance.ownPool.size
-	if !n.Pools.Away.Has(n.ID) {
-		return 0
-	}
-	return own - min(own, n.PoolSize())
-}
-
 func (m *Memory) collect() {
 	if a := &m.allowance; a.debt > 0 && !a.collecting {
 		a.collecting = true
@@ -129,40 +48,18 @@ func (m *Memory) collect() {
 	}
 }
 
-// Overdraw takes as a debt what a kernel wants and its pool cannot lend. The allowance may come to what the kernel's
-// processes are assured of, or to the limit if that is more. It reports whether it got anything.
-func (m *Memory) Overdraw(limit uint64) bool {
-	for _, name := range m.spaceNames() {
-		limit = max(limit, m.spaces[name].assurance.bytes)
-	}
+// Overdraw takes as a debt what the kernel lacks, and one more margin. So it is judged again before it has grown by more.
+func (m *Memory) Overdraw() {
 	a := &m.allowance
-	if limit <= a.bytes {
-		return false
-	}
-	taken := min(m.Wanted(), limit-a.bytes)
+	enough := m.Charged() + a.demand + 2*a.margin
+	taken := enough - min(enough, a.bytes)
 	a.debt += taken
 	m.Borrowed(taken)
 	m.collect()
-	return true
-}
-
-// Pardon is for a kernel that files have overdrawn: their pages can come from another pool, and no kill sends them back. If its processes hold
-// less than is kept for programs, they are assured of that much, so that one can remove the files. That is done once for each, since
-// it may be drawing the pages in.
-func (m *Memory) Pardon(held uint64) {
-	if held >= m.keptFromFiles() || m.FileBytes() <= m.Charged()/2 {
-		return
-	}
-	enough := m.Charged() - held + m.keptFromFiles() + m.allowance.margin
-	for _, name := range m.spaceNames() {
-		if a := &m.spaces[name].assurance; !a.pardoned {
-			a.bytes, a.pardoned = max(a.bytes, enough), true
-		}
-	}
 }
 
 // wouldDeepenDebt reports that a store would draw a file's page from another pool to a kernel that is in debt. It must then find room as
-// a write does, or one small process after another would be pardoned for more.
+// a write does, or one small process after another would take the pool deeper.
 func (m *Memory) wouldDeepenDebt(key pageKey) bool {
 	n := m.node
 	return m.Debt() > 0 && n.PoolOf(key.Object.home) != n.PoolOf(n.ID) && !m.has(key, owned)

@@ -39,7 +39,7 @@ type Space struct {
 	frozen        bool
 	thawed        node.Queue
 	usage         usage
-	assurance     assurance
+	brakeLevel    uint64 // its Weight when the brake came on, or 0 if it is newer
 
 	// The rest is kept at the root.
 

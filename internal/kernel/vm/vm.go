@@ -46,6 +46,7 @@ type Memory struct {
 	// expected is the bytes that are kept for processes on their way here.
 	expected  uint64
 	allowance allowance
+	brake     brake
 	stored    stored
 	fileLines fileLines
 	// cuts counts those in the histories of the files that are homed here.

@@ -123,6 +123,8 @@ func (m *Machine) Apply(now, _ int64, seed uint64, inputs []machine.Input) {
 		m.mix(uint64(in.From))
 		var t task
 		switch {
+		case in.IsOfDisk():
+			continue
 		case in.Detached:
 			m.state.Counters.UnknownCalls++ // where a test can see it
 			continue

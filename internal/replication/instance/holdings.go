@@ -64,9 +64,12 @@ func setHeld(roll *os.File, id int, bytes int64) {
 	_ = unix.FcntlFlock(roll.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: start + bytes, Len: holdingSpan - bytes})
 }
 
-func (h *holdings) Fits() bool {
-	return h.sum+heldBeside(h.cfg, holdingsFile(h.cfg)) <= mostHeld(h.cfg)
-}
+func (h *holdings) ofHost() int64 { return h.sum + heldBeside(h.cfg, holdingsFile(h.cfg)) }
+
+func (h *holdings) Fits() bool { return h.ofHost() <= mostHeld(h.cfg) }
+
+// Overbooked allows for the five eighths that guests are offered, and for what they can take beyond that before one is killed.
+func (h *holdings) Overbooked() bool { return h.ofHost() > h.cfg.Memory/4*3 }
 
 func (h *holdings) Bursts() bool {
 	g := h.cfg.Gauge

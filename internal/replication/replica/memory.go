@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"rookery/internal/machine"
 	"rookery/internal/replication/wal"
@@ -14,6 +15,7 @@ import (
 //
 // The kernel's own instance does not wait, so that there is an end to this: when it is back, or has been given another host. What
 // does not fit then is for the machine to put on the disk. Only one that a lost host has left to a host with no such disk waits too.
+// Any other is told that there is none, and has its processes wait to grow.
 
 // Memory is what the machines of a host hold of it.
 type Memory interface {
@@ -23,7 +25,9 @@ type Memory interface {
 	Fits() bool
 	// Bursts reports that the host's processes have too much with all that, and that no disk can take any of it.
 	Bursts() bool
-	// Spills reports that they have too much, and that a machine of this instance would put some on a disk if it were trimmed.
+	// Overbooked reports that its machines hold more than a host ever offers to guests, as they can only with stand-ins or debts.
+	Overbooked() bool
+	// Spills reports that its processes have too much, and that a machine of this instance would put some on a disk if it were trimmed.
 	// A machine that holds so many bytes asks once in each Interval.
 	Spills() bool
 	Interval(bytes int64) int64
@@ -113,11 +117,26 @@ func (l *leader) weigh() {
 		g.hold(weight)
 		v.overweight = uncut && !memory.Fits()
 	}
+	l.swamped = memory != nil && (grown || l.swamped) && memory.Bursts() && memory.Overbooked()
 	if memory != nil && g.lead == l && (grown || l.cramped) && !g.isAtHome() && memory.Bursts() {
 		l.standStill()
 	} else {
 		l.cramped = false
 	}
+}
+
+// tellOfSwamp adds to a window's inputs that the host can take no more pages. One that is not Overbooked says nothing, since a process
+// that wants more than its pool must get as far as its kill.
+func (l *leader) tellOfSwamp(inputs []input) []input {
+	if !l.swamped {
+		return inputs
+	}
+	news := input{kind: inputDisk}
+	if last := len(inputs) - 1; last >= 0 && inputs[last].kind == inputDisk {
+		news, inputs = inputs[last], inputs[:last]
+	}
+	news.number |= uint64(machine.DiskTakesNoPages)
+	return append(slices.Clip(inputs), news)
 }
 
 // standStill holds up a stand-in's threads. A successor would run the last window in full, so the kernel is offered only once that is empty.

@@ -61,6 +61,7 @@ type smallHost struct{ memory, held int64 }
 func (h *smallHost) Hold(_ int, bytes int64) { h.held = bytes }
 func (h *smallHost) Fits() bool              { return h.held <= h.memory }
 func (h *smallHost) Bursts() bool            { return false }
+func (h *smallHost) Overbooked() bool        { return false }
 func (h *smallHost) Spills() bool            { return false }
 func (h *smallHost) Interval(int64) int64    { return second }
 

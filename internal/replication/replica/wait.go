@@ -17,7 +17,7 @@ type Wait struct {
 	Memory bool `json:"memory,omitempty"`
 	// Disk says that its mail is held back for want of room which other programs have taken.
 	Disk bool `json:"disk,omitempty"`
-	// Pool says that some of its guests wait for memory that a fault has taken from its pool. Its other work goes on.
+	// Pool says that some of its guests wait to grow, since its host has neither memory nor disk for more. Its other work goes on.
 	Pool bool `json:"pool,omitempty"`
 	// Queued are the jobs that it keeps waiting.
 	Queued machine.Queued `json:"queued,omitzero"`

@@ -2,6 +2,9 @@ package sim
 
 import "time"
 
+// SetHostMemory changes Options.HostMemory, which must not be 0 before or after.
+func (c *Chip) SetHostMemory(bytes int64) { c.opts.HostMemory = bytes }
+
 // Hold is part of replica.Memory, as is the rest of this file.
 func (p *process) Hold(kernel int, bytes int64) { p.holds[kernel] = bytes }
 
@@ -19,6 +22,8 @@ func (p *process) Fits() bool {
 
 // Bursts is for hosts that have no disk for their machines' memory.
 func (p *process) Bursts() bool { return !p.Fits() }
+
+func (p *process) Overbooked() bool { return !p.Fits() }
 
 func (p *process) Spills() bool { return false }
 
