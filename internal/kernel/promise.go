@@ -30,7 +30,7 @@ type cohort struct {
 // judge is given what the processes of this kernel's pool hold, and all that the pool is charged with or that a call waits for. It changes nothing.
 func judge(n *node.Node, held *proc.Holdings, charged uint64) (j judgement) {
 	j.beyond.Freeing = held.Freeing
-	unowned := charged-min(charged, held.Bytes()) // files, mostly
+	unowned := charged - min(charged, held.Bytes()) // files, mostly
 	promiseTo, cohorts := promisesOf(n), map[int]*cohort{}
 	limitOf := func(job *proc.Holding) uint64 { return min(job.Limit, promiseTo(job.Cohort, job.Job.Home).Alone) }
 	for _, job := range held.Jobs {
