@@ -21,6 +21,6 @@ An archive has the pack, in two fields that older readers skip. The same runs th
 **Cost** Writes in place go to the ledger too, until a view has 1 MiB. That was not timed.
 
 **What is left** A needless copy and 125, never a loss:
-- The view is over 1 MiB, or is not among the last 16, or the machine has rebooted.
+- The machine has rebooted. The bounds of 1 MiB and 16 views have gone since: see [ra7](ra7-writers-of-different-bytes-fail-through-a-killed-server.md).
 - A job has made the file, and the host's first write to it falls beside the kill.
 - The server died between its record of a write and the write. That cannot be told from a write that the host has undone, so no right answer can be had.

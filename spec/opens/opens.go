@@ -1,11 +1,13 @@
 // Opens checks that a file of a live folder stays the file of a guest that has opened it (internal/kernel/fs/folder_open.go).
 //
 // The guest opens a name that the chip has cached, or makes it. It may cut the file as it opens it, and then writes and closes it. Its write is flushed later. At any time the
-// host moves the file to where the chip knows no name, and may put another at the old one. Once the open has returned, the server may be lost with its descriptor.
+// host moves the file to where the chip knows no name, and may put another at the old one. Once the open has returned, the server may be lost.
+// A keeper has a copy of what it held, unless that is lost too.
 // The server may also retain the file before any open. The open then returns at once, and is told of late, or when the gateway recalls that.
 //
 // Properties:
-//   - Each change reaches the file that the guest has opened, and no other. Only after a lost server may it be rescued elsewhere instead.
+//   - Each change reaches the file that the guest has opened, and no other. It may be rescued elsewhere instead only after a lost keeper, or if the file
+//     was only retained as the server was lost.
 //   - An open that fails has changed nothing, and one that has made its file does not fail.
 package main
 
@@ -23,6 +25,7 @@ var variants = map[string]string{
 	"early-close": "the server lets go of a file before its last changes have come",
 	"by-name":     "the next server changes whatever file is at the path",
 	"dropped":     "the next server drops a change of a file that has left its path",
+	"late-keep":   "the server answers, and sends the keeper its descriptor later",
 	"bare-create": "a file that an open makes is held only by a later Hold",
 	"early-drop":  "the server drops a retained file before the guest's kernel has answered the recall",
 	"mute-recall": "a kernel answers that recall, and does not tell of its open",
@@ -77,9 +80,14 @@ type state struct {
 
 	atPath, held uint8
 	retained     uint8
-	moved, lost  bool
-	changed      [3]bool
-	strayed      bool
+	kept         uint8
+	// relied says that the open has returned on the answer to a Hold or a Create.
+	relied      bool
+	moved, died bool
+	// lost says that the next server may do without the file.
+	lost    bool
+	changed [3]bool
+	strayed bool
 }
 
 func next(x *search.Stepper[state]) {
@@ -94,8 +102,12 @@ func next(x *search.Stepper[state]) {
 		x.Try(search.Step{Format: "the host moves it away"}, func(t *state) { t.atPath, t.moved = none, true })
 		x.Try(search.Step{Format: "the host moves it away, and puts another there"}, func(t *state) { t.atPath, t.moved = second, true })
 	}
-	if s.stage == open && !s.lost {
-		x.Try(search.Step{Format: "the server is lost"}, func(t *state) { t.held, t.retained, t.lost = none, none, true })
+	if s.stage == open && !s.died {
+		x.Try(search.Step{Format: "the server is lost"}, func(t *state) { t.held, t.retained, t.died, t.lost = t.kept, none, true, !t.relied })
+		x.Try(search.Step{Format: "the server is lost with its keeper"}, func(t *state) { t.held, t.kept, t.retained, t.died, t.lost = none, none, none, true, true })
+	}
+	if s.kept != s.held {
+		x.Try(search.Step{Format: "the keeper is sent what is held"}, func(t *state) { t.kept = t.held })
 	}
 	if s.cached != s.atPath {
 		x.Try(search.Step{Format: "the chip hears of the name"}, func(t *state) { t.cached = t.atPath })
@@ -163,7 +175,7 @@ func guest(x *search.Stepper[state]) {
 	case s.stage == holding && s.answer == 2 && variant != "no-retry":
 		try("the open starts again", func(t *state) { t.stage, t.answer, t.cached = looking, 0, t.atPath })
 	case s.stage == holding && (s.answer != 0 || variant == "late-hold"):
-		try("the open returns", func(t *state) { t.stage = open })
+		try("the open returns", func(t *state) { t.stage, t.relied = open, true })
 	case s.stage == open && !s.wrote:
 		try("the guest writes", func(t *state) { t.wrote = true })
 	case s.wrote && !s.closed && !s.untold && (s.flushed || variant == "early-close"):
@@ -216,6 +228,9 @@ func server(x *search.Stepper[state]) {
 		case t.lost && variant != "dropped": // it goes to the refuge, and the job is told
 		default:
 			t.strayed = true
+		}
+		if variant != "late-keep" {
+			t.kept = t.held
 		}
 	})
 }

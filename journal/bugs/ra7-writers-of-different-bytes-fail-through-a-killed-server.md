@@ -1,0 +1,15 @@
+# ra7: a killed server made conflicts of writes to different pages
+
+**Showed** A job had rewritten 2 MiB of a file. The host wrote another page as the server was killed. The status was 125, with three to six copies of the file.
+
+**Found by** a model that tested live folders at c3ad71be.
+
+**Cause** The ledger had no view of over 1 MiB. With no view, each waiting write was a conflict of its own.
+
+**Fix** The ledger has as many views as the server does, 256 and 64 MiB, while its disk has 1 GiB free. One edit of the host's is copied once. Sums of blocks lost: they cannot merge two writes to one page, which the live server can.
+
+**Tests** `TestALargeViewOutlastsItsServer`, `TestOneVersionOfTheHostsIsKeptOnce`.
+
+**Cost** RA7COST
+
+**What is left** A server that dies between its record of a write and the write: see [cf2](cf2-a-new-server-has-no-view.md).
