@@ -41,7 +41,8 @@ type heldFile struct {
 	nameless, removed bool
 	users             foldermsg.Users
 	// known is the last version that the chip is sure to have been told of.
-	known foldermsg.Version
+	known   foldermsg.Version
+	aheadOf restlessBasis
 	// writer is as in writing.go, or nil.
 	writer *keptWriter
 }

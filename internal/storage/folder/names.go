@@ -298,18 +298,18 @@ func (a *attempt) isCreated(p place) (bool, error) {
 	return true, nil
 }
 
-// makeOpen makes the file of a Create, and opens it. It returns no file if the host has taken that away at once, which
-// cannot happen to a regular one.
+// makeOpen makes the file of a Create, and opens it. It returns no file if that cannot be opened, as when the host has taken it away
+// at once. That cannot happen to a regular one.
 func (a *attempt) makeOpen(p place, mode uint32) (file, error) {
 	if mode&unix.S_IFMT != unix.S_IFREG {
 		if err := makeNode(a.call, p.dir.fd, p.name, mode, a.LinkTarget); err != nil {
 			return file{}, err
 		}
 		f, err := a.systems.open(p.dir.fd, p.name)
-		if err == unix.ENOENT {
+		if err != nil { // the call has succeeded, and a Listing tells the rest
 			return file{}, nil
 		}
-		return f, err
+		return f, nil
 	}
 	access := unix.O_RDONLY
 	if mode&wideBits != wideBits && a.isBound() && a.systems.of(p.dir.status).local { // no later open could write it

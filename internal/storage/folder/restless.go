@@ -47,10 +47,25 @@ func (s *server) addRetained(set fileSet, at event) {
 	}
 }
 
+// A restlessBasis is what a held file's version has been found to differ from. It spares a look at each such file for each request.
+type restlessBasis struct {
+	isSet       bool
+	known, left foldermsg.Version
+}
+
 // isRestless reports whether the host may have changed a held file, and the chip not know that. A write need not move its times.
 func (s *server) isRestless(handle foldermsg.Handle, held *heldFile, written fileSet) bool {
+	basis := restlessBasis{true, held.known, s.ledger.left[handle].Version}
+	if held.aheadOf == basis { // no file goes back to a version
+		return true
+	}
 	st, err := s.systems.stat(held.fd, "")
-	return err == nil && st.isRegular() && (st.version != held.known || written[held.id]) && !sameWrites(st.version, s.ledger.left[handle].Version)
+	mayBe := err == nil && st.isRegular() && !sameWrites(st.version, basis.left)
+	if mayBe && st.version != held.known {
+		held.aheadOf = basis
+		return true
+	}
+	return mayBe && written[held.id]
 }
 
 // noteRestless goes between a look and the message that tells of it.
