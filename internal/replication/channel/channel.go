@@ -167,9 +167,16 @@ func (c *End) Push(payload []byte) {
 	}
 }
 
-// Hear takes in where the other end stands. from is the instance that spoke for it.
-func (c *End) Hear(from int, b *Batch) {
-	for ; c.Acked < b.Taken && len(c.Queue) > 0; c.Acked++ {
+// Forget is for an end that has not heard from the other, which is known to have committed so many messages. It returns the bytes that leave the queue.
+func (c *End) Forget(taken uint64) (bytes int) {
+	before := c.Queued
+	c.dequeue(taken)
+	c.Posted, c.Heard = max(c.Posted, c.Acked), c.Made
+	return before - c.Queued
+}
+
+func (c *End) dequeue(taken uint64) {
+	for ; c.Acked < taken && len(c.Queue) > 0; c.Acked++ {
 		c.Made.Add(c.Queue[0])
 		w := Weight(c.Queue[0])
 		if c.Queued -= w; c.Acked < c.Posted {
@@ -181,7 +188,11 @@ func (c *End) Hear(from int, b *Batch) {
 			c.Queue = c.Queue[1:]
 		}
 	}
-	if b.Taken >= c.Acked {
+}
+
+// Hear takes in where the other end stands. from is the instance that spoke for it.
+func (c *End) Hear(from int, b *Batch) {
+	if c.dequeue(b.Taken); b.Taken >= c.Acked {
 		c.Acked, c.Heard = b.Taken, b.ofTaken
 	}
 	c.Posted = max(c.Posted, c.Acked)

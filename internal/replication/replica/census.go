@@ -71,6 +71,8 @@ func (c *FileCensus) Saved() (map[int]uint64, error) {
 			return nil, fmt.Errorf("kernel %d has stopped running there", g.kernel)
 		case g.store.Log.Base.Index >= least:
 			indexes[g.kernel] = g.store.Log.Base.Index
+		case l.saver.isHopeless():
+			return nil, fmt.Errorf("the disk has no room to save kernel %d, whose processes are too large", g.kernel)
 		case l.saver.saving == nil:
 			l.saver.wanted = true
 		}

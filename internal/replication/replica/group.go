@@ -45,6 +45,8 @@ type group struct {
 	chunkWork chunkWork
 	passes    uint64 // that its flows have begun
 	refusedAt int64  // see lacksRoom
+	// recalledUntil is for how long a stand-in wants this seat to replay: see recall.go.
+	recalledUntil int64
 	// passedOver is the index of the last checkpoint that this seat was spared.
 	passedOver uint64
 	// shyFor is how long the seat waits before it writes to a chain, if the last such write found no room.
@@ -348,6 +350,12 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	case frameTellRoom:
 		if g.lead != nil {
 			handle(body, func(r *tellRoom) { g.lead.tracker.onTellRoom(seat, r) })
+		}
+	case frameRecall:
+		handle(body, func(r *recall) { g.onRecall(seat, r) })
+	case frameReplayed:
+		if g.lead != nil {
+			handle(body, func(r *replayed) { g.lead.handback.chase.onReplayed(&g.lead.tracker, r) })
 		}
 	case frameHeld:
 		if g.lead != nil {

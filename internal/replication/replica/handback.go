@@ -2,7 +2,7 @@ package replica
 
 // A stand-in gives a kernel back once the kernel's own instance votes again and keeps up. Replay
 // alone would never catch a busy kernel, so it first ships a checkpoint while the kernel runs on, and
-// if that leaves too much to replay, stops the kernel with an empty window and ships a last delta.
+// if that leaves too much to replay, stops the kernel with an empty window and ships a last delta. If a checkpoint has no room, see recall.go.
 const (
 	// handbackAfter is how long the instance must have kept up. It doubles after each failure.
 	handbackAfter = 200 * millisecond
@@ -20,10 +20,11 @@ type handback struct {
 	frozen      bool // windows are empty
 	transfer    transfer
 	giveUpAt    int64 // while it is frozen, or the transfer is under way
+	chase       chase
 }
 
 // step takes it further. proven says that the engine has begun the last window, and that is not the term's first.
-func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
+func (h *handback) step(t *tracker, v *saver, p *progress, mail *post, proven bool) {
 	g, n := t.g, t.n
 	home, log := t.backup(0), g.store.Log
 	keepsUp := home.steady && g.members.votes(home.id) && len(g.members.outgoing) == 0 && !n.ails(g.seats[0]) &&
@@ -35,7 +36,7 @@ func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 		return
 	}
 	if !keepsUp && !stopped {
-		h.keptUpSince, h.saves = 0, 0
+		h.keptUpSince, h.saves, h.chase = 0, 0, chase{}
 		return
 	}
 	if h.keptUpSince == 0 {
@@ -43,13 +44,15 @@ func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 	}
 	room, known := t.roomOf(home, v, p)
 	unwilling := !known || room.gaveUp && room.free == 0 // see refuge.go
-	if !n.reached(h.keptUpSince+backoff(handbackAfter, 30*second, h.failures)) || !proven || unwilling && !stopped {
+	if !n.reached(h.keptUpSince+backoff(handbackAfter, 30*second, h.failures)) || unwilling && !stopped || v.saving != nil || home.checkpoint < log.Base.Index {
+		h.chase = chase{}
 		return
 	}
-	if v.wanted || v.saving != nil || home.checkpoint < log.Base.Index {
+	if unsaved := v.isDenied(); v.wanted && !(unsaved && h.chase.step(t, mail)) || !proven {
+		h.chase.rests = h.chase.rests && unsaved
 		return
 	}
-	if !h.transfer.underWay() && v.debt(p) > handbackDebt && h.saves < 2 {
+	if !h.transfer.underWay() && !v.wanted && v.debt(p) > handbackDebt && h.saves < 2 {
 		h.saves++
 		v.wanted, h.frozen, h.giveUpAt = true, h.saves == 2, n.now+n.stretch(2*second)
 		return

@@ -1,5 +1,7 @@
 package replica
 
+import "cmp"
+
 // This is the saver's side of room.go: what a leader claims, and which checkpoint it can afford.
 
 // budget is what a saver knows of that.
@@ -13,6 +15,8 @@ type budget struct {
 	reserved reservation
 	// lacks is the size of a checkpoint that is due and does not fit. It was last refused at refusedAt, and may be asked for again at RetryAt.
 	lacks, refusedAt, retryAt int64
+	// deniedSince is when the first of those refusals was.
+	deniedSince int64
 	// hopelessSince is when it was first seen not to fit even if nobody else were copying a chain, or zero.
 	hopelessSince int64
 	// excused says that at the last refusal it might have fitted, but for what others had written of their chains.
@@ -44,7 +48,7 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 	v.owed, v.awaited = t.owedHere()
 	v.copiedUntil = t.copiedHereUntil()
 	if v.lacks > 0 && v.n.reached(v.refusedAt+roomWatch) {
-		v.lacks, v.hopelessSince, v.wronged = 0, 0, false // it is no longer due
+		v.lacks, v.deniedSince, v.hopelessSince, v.wronged = 0, 0, 0, false // it is no longer due
 	}
 	const times = 4 // garbage that is not watched takes at most a quarter of what is left unclaimed
 	v.room.update(v.claim(p), !v.room.slight(times*v.room.seats*v.garbage(p)))
@@ -209,7 +213,7 @@ func (v *saver) reserve(p *progress) {
 	}
 	v.lacks = 0
 	if v.room.read(v.claim(p)); v.next && v.room.admits(v.reserved, v.beside()) {
-		v.hopelessSince, v.wronged = 0, false
+		v.deniedSince, v.hopelessSince, v.wronged = 0, 0, false
 		return
 	}
 	v.next = false
@@ -219,7 +223,7 @@ func (v *saver) reserve(p *progress) {
 
 func (v *saver) refuse(p *progress, o reservation) {
 	v.lacks, v.refusedAt, v.retryAt = o.bytes, v.n.now, v.room.retryAt()
-	v.refusedSize = p.hints.Size
+	v.refusedSize, v.deniedSince = p.hints.Size, cmp.Or(v.deniedSince, v.n.now)
 	v.n.reached(v.retryAt) // so that the Node steps then
 	// A new chain that is half written has taken free space already, which comes back when the old one goes. The backups of this
 	// kernel will soon be done, since it has no more for them. Other kernels may copy for ever, so they only put the verdict off.
@@ -238,6 +242,9 @@ func (v *saver) refuse(p *progress, o reservation) {
 		_, v.wronged = v.choose(p, others)
 	}
 }
+
+// isDenied reports that a checkpoint has been refused for a while, whatever the cause. Nothing that can do without it should wait any longer.
+func (v *saver) isDenied() bool { return v.deniedSince != 0 && v.refusedAt > v.deniedSince+roomGrace }
 
 // isHopeless reports that no checkpoint fits, though the others have had time to drop their garbage.
 func (v *saver) isHopeless() bool {

@@ -7,10 +7,10 @@ import (
 
 // A leader that falls silent is given over a second to answer, and its successor may then need two to replay. So a backup
 // whose probes go unanswered begins that replay at once, as a warm standby, and throws it away if the leader is heard again.
-// One that is about to oust an ailing leader does the same.
+// One that is about to oust an ailing leader does the same, and so does one that is recalled (recall.go).
 //
-// Invariant: a standby is given only entries that are known to be committed, and nothing is taken from its engine, or sent,
-// before the seat has been elected and its first window has committed. So it is what a new leader would have made by then.
+// Invariant: a standby is given only entries that are known to be committed, and sends nothing before the seat has been elected and its first window
+// has committed. Until then only messages that their peers have committed are taken from its engine. So it is what a new leader would have made by then.
 
 const (
 	// standbyMisses is how many probes must have been sent in vain.
@@ -52,20 +52,20 @@ type standby struct {
 
 func (g *group) stepStandby() {
 	w, n := &g.watch, g.n
-	s, ousts := &g.standby, g.ousts()
-	heard := w.misses == 0 && !ousts
+	s, succeeds := &g.standby, g.ousts() || !n.reached(g.recalledUntil)
+	heard := w.misses == 0 && !succeeds
 	if s.leader != nil && heard && s.term != g.term && s.dropAt == 0 {
 		s.dropAt = n.now + n.stretch(yieldTime) // the winner may yield
 	}
 	if !failpoint.On(failpoint.KeepStandby) && heard && n.reached(s.dropAt) || s.of != g.store.Log {
-		if s.leader != nil && s.term == g.term && !ousts {
+		if s.leader != nil && s.term == g.term && !succeeds {
 			n.wariness.noteFalseAlarm(s.began, n.now)
 		}
 		g.dropStandby()
 	}
 	// Where the host is late, silence means little, and replays would add to it.
 	wanted := w.misses > standbyMisses && w.misses < probeLimit && !w.unborn && !w.closing && !n.lag.hasStalled(n.now) && n.now >= n.wariness.until
-	if s.of == nil && g.standsBy() && (ousts || wanted && g.mayVote() && g.crowding() == 0) && g.findRoom() {
+	if s.of == nil && g.standsBy() && (succeeds || wanted && g.mayVote() && g.crowding() == 0) && g.findRoom() {
 		g.standby = standby{leader: newStandby(g), of: g.store.Log, term: g.term, began: n.now}
 	}
 	if l := g.standby.leader; l != nil {

@@ -104,3 +104,28 @@ func TestAKernelGoesToWhereItsFilesCanGrow(t *testing.T) {
 		c.unharmed()
 	}
 }
+
+// Its own instance has as much to replay as the stand-in had, and the kernel may be computing all the while.
+func TestAKernelThatCannotBeSavedIsHandedBack(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(4) {
+		c := beginCramped(t, sim.Options{Seed: seed, Capacity: 96 * mib, Hosts: 3, Lossy: seed%4 > 1, Patience: 3 * time.Minute})
+		for host := range 3 {
+			c.Occupy(host, 66*mib)
+		}
+		c.grow(32*mib, 0)
+		c.stream(0, mib)
+		if seed%2 == 1 {
+			c.clients[0].Send(forever.Encode())
+		}
+		c.Kill(0)
+		c.must(c.RunUntil(func() bool { return c.hostOf(0) > 0 }))
+		c.Restart(0)
+		c.must(c.RunUntil(func() bool { return c.Status(0).Kernels != nil }))
+		elected := c.Now()
+		if c.unharmed(); c.Now().Sub(elected) > time.Second || c.DiskUse(0) > 4*mib || c.disk != machine.DiskHasRoom {
+			t.Errorf("seed %d: it stood still for %v, its instance has %d bytes, and it was told %d", seed, c.Now().Sub(elected), c.DiskUse(0), c.disk)
+		}
+		c.call(c.clients[0], toy.Job{})
+	}
+}
