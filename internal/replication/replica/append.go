@@ -178,6 +178,7 @@ func (g *group) onAppend(seat int, a *appended) {
 		g.n.deafUntil = g.n.now + relayTick
 	}
 	s, log := g.asSeat(), g.store.Log
+	g.claimRoom()
 	if s.Follows(a.order()) {
 		a.skipHeld(log)
 	}

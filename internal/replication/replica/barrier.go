@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -99,16 +100,21 @@ func (n *Node) stepJournal() bool {
 }
 
 // tidyJournal is called now and then as the journal grows. It writes at most one log anew, so as not to hold up the others.
+// The room for that has been claimed, but another program may have taken it. The garbage then stays.
 func (n *Node) tidyJournal() {
-	const timesASegment = 16
+	const timesASegment, leastPart = 16, 16
 	j := n.journal
 	if size := j.Last().Size; j.Dirty() || size > 0 && size-n.tidiedAt < j.SegmentSize/timesASegment {
 		return
 	}
-	name := j.Tidy(n.cfg.Room != nil && n.cfg.tight(n.cfg.Room.Free()))
+	free := int64(math.MaxInt64)
+	if n.cfg.Room != nil {
+		free = n.cfg.Room.Free()
+	}
+	name := j.Tidy(n.cfg.tight(free))
 	n.tidiedAt = j.Last().Size
 	for _, g := range n.groups {
-		if strings.HasPrefix(name, g.store.Prefix) && len(g.store.Kept) == 0 {
+		if strings.HasPrefix(name, g.store.Prefix) && len(g.store.Kept) == 0 && g.store.LogBytes() < free-n.cfg.LogSpace/leastPart {
 			g.store.Rewrite()
 			n.tidiedAt = -j.SegmentSize // there may be more
 		}

@@ -81,7 +81,7 @@ func (g *group) stepChunks() {
 	}
 	c, forOffer := chunks.Missing()
 	needed := forOffer
-	if forOffer = forOffer && g.fetch.wantsChunks(); !forOffer {
+	if forOffer = forOffer && g.wantsChunks(); !forOffer {
 		c, needed = chunks.Damaged(w.turn)
 	}
 	p := &w.pull
@@ -246,15 +246,16 @@ func (g *group) workOnChunk(work func() error) {
 			w.restUntil, g.refusedAt, err = n.now+second, n.now, nil
 		}
 		diskio.Must(err)
-		if f := &g.fetch; f.wantsChunks() {
+		if f := &g.fetch; g.wantsChunks() {
 			f.reserved, f.pulledAt = 0, n.now // it claims room anew, for what is left
 		}
 	})
 }
 
 // wantsChunks reports that the chain on offer has come, and that there is room for its chunks.
-func (f *fetch) wantsChunks() bool {
-	return f.offer != nil && f.listed == f.offer.checkpoint && !f.waitsForRoom()
+func (g *group) wantsChunks() bool {
+	f := &g.fetch
+	return f.offer != nil && f.listed == f.offer.checkpoint && !g.waitsForRoom()
 }
 
 // hasChunksOnOffer is for a chain that has come whole.

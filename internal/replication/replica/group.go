@@ -42,6 +42,7 @@ type group struct {
 	standby   standby
 	watch     watch
 	fetch     fetch
+	berth     berth
 	chunkWork chunkWork
 	passes    uint64 // that its flows have begun
 	refusedAt int64  // see lacksRoom
@@ -72,6 +73,7 @@ type group struct {
 // newGroup opens a seat. covered says that it has just moved here, and that the others hold all that it acknowledged.
 func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 	g := &group{n: n, kernel: kernel, seats: seats, seat: seat}
+	g.berth.room = newRoom(g)
 	prefix := n.cfg.Layout.seatPrefix(kernel, seat)
 	if !n.cfg.First || n.cfg.Layout.tenure(kernel, seat).since > 0 {
 		if covered {
@@ -380,7 +382,7 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 	}
 	switch m.kind {
 	case pb.MsgApp:
-		if m.term == g.term && g.overfull() && !g.trickles(m) {
+		if g.claimRoom(); m.term == g.term && g.overfull() && !g.trickles(m) {
 			return
 		}
 	case pb.MsgHeartbeat:
@@ -421,6 +423,8 @@ func (g *group) step() {
 		g.stepAck()
 		g.stepWatch()
 		g.stepFetch()
+		g.claimRoom()
+		g.tellOfCramps()
 		g.stepStandby()
 		g.stepOusting()
 	}
@@ -460,6 +464,7 @@ func (g *group) handleReady(rd *raft.Ready) {
 	elected := g.lead == nil && g.leaderID == g.id
 	if elected {
 		g.dropFetch()
+		g.vacateBerth()
 		g.lead = newLeader(g)
 	}
 	// A leader's appends promise nothing of its own disk, so they travel while it writes.

@@ -71,13 +71,13 @@ func (g *group) onAskRoom(seat int, a *askRoom) {
 	}
 	r := newRoom(g)
 	r.free = r.host.Free()
-	var pulling Claim
-	if g.fetch.room.claimed {
-		pulling = g.fetch.room.need
+	var own Claim
+	if g.berth.room.claimed {
+		own = g.berth.room.need
 	}
 	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.Log.Base.Size), live: a.bytes, forFiles: a.forFiles}
 	const margin = 4 // or the next write would send the kernel away again
-	r.need, r.others = Claim{Files: a.files + a.files/margin}, r.host.Claim(g.kernel, pulling).lasting()
+	r.need, r.others = Claim{Files: a.files + a.files/margin}, r.host.Claim(g.kernel, own).lasting()
 	answer := tellRoom{gaveUp: g.retreat.times > 0}
 	answer.fits = g.n.now >= g.retreat.until && r.free-a.bytes >= g.n.cfg.LogSpace && r.admits(o, r.others) && g.couldRun()
 	if answer.fits && r.letsFilesGrow() {
@@ -93,8 +93,7 @@ func (t *tracker) onTellRoom(seat int, r *tellRoom) {
 
 // sharesDisk reports that b has no more room than the leader, or that nobody counts room.
 func (t *tracker) sharesDisk(b *backup) bool {
-	layout := &t.n.cfg.Layout
-	return t.n.cfg.Room == nil || layout.HostOf(t.g.seats[b.seat]) == layout.HostOf(t.n.cfg.ID)
+	return t.n.cfg.Room == nil || t.n.sharesHost(t.g.seats[b.seat])
 }
 
 // roomOf asks b now and then, and returns its answer if there is a fresh one.
@@ -177,7 +176,7 @@ func (r *refuge) forCheckpoint(t *tracker, v *saver, p *progress) (roomy []*back
 			lacking++
 		}
 	}
-	pressing := v.room.cramps(v.entered) || v.overweight
+	pressing := v.isPressed()
 	if len(roomy) == 0 || !pressing {
 		r.soughtSince = 0
 	} else if r.soughtSince == 0 {

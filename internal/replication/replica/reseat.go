@@ -36,6 +36,7 @@ func (n *Node) SetLayout(l Layout) {
 	for _, g := range slices.Clone(n.groups) {
 		if l.bySeat(g.kernel)[g.seat] != n.cfg.ID || l.tenure(g.kernel, g.seat) != old.tenure(g.kernel, g.seat) {
 			g.leave()
+			g.vacateBerth()
 			diskio.Must(g.store.Log.File.Close())
 			n.groups, n.byKernel[g.kernel] = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g }), nil
 		} else {
@@ -106,8 +107,9 @@ func (g *group) reseat(old Layout) {
 	g.join = join{due: g.n.now}
 	if g.vacateIfPlanned(); g.lead != nil {
 		g.lead.tracker.listBackups()
-		g.lead.saver.room.seats = int64(g.size())
+		g.lead.saver.room.countSeats(g)
 	}
+	g.berth.room.countSeats(g)
 	for seat := range g.seats {
 		switch gone := l.vacant(g.kernel, seat) || l.tenure(g.kernel, seat) != old.tenure(g.kernel, seat); {
 		case !gone || g.raft == nil:

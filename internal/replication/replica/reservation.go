@@ -68,7 +68,7 @@ func (v *saver) claim(p *progress) Claim {
 		Owed:  v.owed, Spare: max(v.awaited, min(v.live, p.hints.Size)), Wanted: v.lacks,
 	}
 	if v.room.isLong(v.entered) {
-		c.Logs = seats * v.entered
+		c.Logs = v.room.here * v.entered
 	}
 	if v.room.claimed && (v.saving != nil || v.couldSaveFiles(p) || v.couldDropGarbage(p)) {
 		c.Provisional = c.Files
@@ -98,10 +98,10 @@ func (v *saver) beside() Claim { return v.room.others.Join(Claim{Owed: v.owed}) 
 // owedHere is how much more the backups on this host will hold when they have the checkpoint. One that is away may come back with nothing.
 // awaited is the size of the chain if any lacks it, since that one may have to pull it whole beside its own.
 func (t *tracker) owedHere() (bytes, awaited int64) {
-	layout, size := &t.n.cfg.Layout, t.g.store.Log.Base.Size
+	size := t.g.store.Log.Base.Size
 	for _, b := range t.backups {
 		switch {
-		case layout.HostOf(t.g.seats[b.seat]) != layout.HostOf(t.n.cfg.ID):
+		case !t.n.sharesHost(t.g.seats[b.seat]):
 		case b.lost || b.checkpoint == 0:
 			bytes, awaited = bytes+size+b.chunksOwed, size
 		case b.checkpoint < t.g.store.Log.Base.Index:
@@ -113,9 +113,9 @@ func (t *tracker) owedHere() (bytes, awaited int64) {
 
 // copiedHereUntil is a moment past the last pull by a backup on this host, while one of them is yet to have the checkpoint.
 func (t *tracker) copiedHereUntil() (until int64) {
-	layout, owed := &t.n.cfg.Layout, false
+	owed := false
 	for _, b := range t.backups {
-		if layout.HostOf(t.g.seats[b.seat]) == layout.HostOf(t.n.cfg.ID) && !b.lost {
+		if t.n.sharesHost(t.g.seats[b.seat]) && !b.lost {
 			until, owed = max(until, b.pulledAt+roomWatch/2), owed || t.owes(b)
 		}
 	}
@@ -251,6 +251,11 @@ func (v *saver) isHopeless() bool {
 	return v.hopelessSince != 0 && !v.excused && v.refusedAt > v.hopelessSince+roomGrace
 }
 
+// isPressed reports that the log is about to fill this disk, those of most seats, or the host's memory.
+func (v *saver) isPressed() bool {
+	return v.room.cramps(v.entered) || v.overweight || v.room.famine.uncut
+}
+
 // overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint can cut it.
 // Once the machine has been told, it gets a moment to shrink, and if it does not there is no hurry to tell it again.
 func (v *saver) overrun() bool {
@@ -258,13 +263,13 @@ func (v *saver) overrun() bool {
 	if v.refusedSize < v.overrunSize && !v.room.famine.cramped {
 		again = v.overrunAt + roomFresh
 	}
-	here := v.isHopeless() && !v.reprieved && v.refusedAt > again && (v.room.cramps(v.entered) || v.overweight)
+	here := v.isHopeless() && !v.reprieved && v.refusedAt > again && v.isPressed()
 	return here || v.room.famine.cramped && v.n.now > again
 }
 
 // awaitsRoom reports that the machine would have been told to shrink, if the disk were its own.
 func (v *saver) awaitsRoom() bool {
-	return v.wronged && v.isHopeless() && (v.room.cramps(v.entered) || v.overweight)
+	return v.isHopeless() && (v.wronged && v.isPressed() || v.room.famine.wronged)
 }
 
 // tell adds what the machine should know of the disk to a window's inputs.

@@ -82,7 +82,8 @@ type room struct {
 	n      *Node
 	host   Room // or nil
 	kernel int
-	seats  int64
+	// The group has so many seats, and here of them are on this disk.
+	seats, here int64
 
 	// At readAt the seat had this need, and had claimed it unless it was slight. The host had free, and others if they were looked at.
 	readAt, free int64
@@ -101,10 +102,14 @@ type room struct {
 }
 
 func newRoom(g *group) room {
-	return room{n: g.n, host: g.n.cfg.Room, kernel: g.kernel, seats: int64(g.size())}
+	r := room{n: g.n, host: g.n.cfg.Room, kernel: g.kernel}
+	r.countSeats(g)
+	return r
 }
 
-// update takes a leader's need.
+func (r *room) countSeats(g *group) { r.seats, r.here = int64(g.size()), g.seatsHere() }
+
+// update takes a seat's need.
 func (r *room) update(need Claim, watching bool) {
 	if r.watching = watching; r.stale(need) {
 		r.read(need)
@@ -236,20 +241,6 @@ func (r *room) timeFor(bytes int64) int64 {
 	const toFill, lastPart, longest = 4 * second, 32, 20 * second
 	left := max(r.forLogs()-r.n.cfg.LogSpace/2, r.free/lastPart, 1)
 	return int64(min(float64(longest), float64(toFill)*float64(bytes*r.seats*int64(r.n.cfg.Layout.Kernels))/float64(left)))
-}
-
-// reserve claims what a backup is about to pull, and reports whether it fits. Its leader has provided for it, if that is on this host.
-func (r *room) reserve(bytes, since int64) bool {
-	r.read(Claim{Writing: bytes})
-	least := r.leastFree(r.n.now > since+roomWatch/2)
-	if r.others.Writing > 0 && r.n.now < since+roomGrace { // that will soon be over, and the logs grow meanwhile
-		least = r.n.cfg.LogSpace / 2
-	}
-	if !r.claimed || bytes+r.others.Writing <= r.free-least {
-		return true
-	}
-	r.read(Claim{Wanted: bytes})
-	return false
 }
 
 // RetryAt is when to ask again for what has been refused. Those who were refused together must not come back together.

@@ -138,7 +138,7 @@ func TestALogThatIsHeldBackNeedNotPayForItsCheckpoint(t *testing.T) {
 	const mib, chain, unsaved, entered = 1 << 20, 11_593_101, 5_942_892, 7_877_982
 	n := &Node{cfg: Config{Layout: Layout{Kernels: 3}, MaxLog: 25 * mib / 24, LogSpace: 25 * mib}}
 	v := saver{n: n, store: &wal.Store{Log: wal.EmptyLog(snapshot.Checkpoint{Size: chain})}, live: chain}
-	v.entered, v.room = entered, room{n: n, host: freeRoom(0), seats: 3, free: 46_301_184, need: Claim{Spare: chain, Logs: 3 * entered}}
+	v.entered, v.room = entered, room{n: n, host: freeRoom(0), seats: 3, here: 3, free: 46_301_184, need: Claim{Spare: chain, Logs: 3 * entered}}
 	p := &progress{unsaved: unsaved}
 	p.hints.Size, p.hints.Files = 25_566_298, 12_645_120
 	if _, fits := v.choose(p, Claim{}); !fits || !v.room.cramps(entered) {

@@ -175,14 +175,8 @@ type fetch struct {
 	// gapAt is size+1 as it was when a chunk was last found to be lost.
 	gapAt int64
 	// There is room for all up to reserved. If that is less than is on offer, more is asked for at RetryAt.
-	room              room
 	reserved, retryAt int64
 	occupied          int64 // of the disk, by the file, when room was last asked for
-	trickleAt         int64 // see trickles
-}
-
-func (f *fetch) waitsForRoom() bool {
-	return f.room.host != nil && f.reserved < f.offer.checkpoint.Size
 }
 
 // overfull reports that this backup gets entries faster than the checkpoints that would let it drop them.
@@ -190,10 +184,7 @@ func (f *fetch) waitsForRoom() bool {
 // checkpoint is made, so it catches up. It never waits for a leader that has stopped sending chunks, and for room only if its log would fill the disk.
 func (g *group) overfull() bool {
 	f := &g.fetch
-	if f.waitsForRoom() {
-		return f.offer.term == g.term && f.room.cramps(g.store.Log.Size)
-	}
-	return f.offer != nil && !f.syncing.isDone() && f.offer.term == g.term &&
+	return g.isCramped() || g.hasOffer() && !g.waitsForRoom() && !f.syncing.isDone() &&
 		g.store.Log.Size > mostLogs*g.n.cfg.MaxLog+min(2*f.offer.checkpoint.Size, g.n.cfg.longestLog(f.offer.checkpoint.Size)) &&
 		g.n.now-f.pulledAt < chunkPatience
 }
@@ -202,8 +193,8 @@ func (g *group) dropFetch() {
 	if g.fetch.file != nil {
 		g.fetch.file.Close()
 	}
-	g.fetch.room.release()
-	g.fetch = fetch{}
+	g.fetch, g.berth.pulling = fetch{}, Claim{}
+	g.claimRoom()
 }
 
 func (g *group) onOffer(o *offer) {
@@ -226,7 +217,7 @@ func (g *group) onOffer(o *offer) {
 	if f.offer == nil || f.offer.checkpoint.Chain != wanted.Chain || f.offer.term != o.term {
 		g.dropFetch()
 		s.Growing, f.file, f.pulledAt = wanted.Chain, s.OpenChain(wanted.Chain), g.n.now
-		f.room, f.retryAt = newRoom(g), g.n.now+g.shyFor
+		f.retryAt = g.n.now + g.shyFor
 		g.restart(&f.flow, 0)
 		s.Sweep() // of any chain that was given up half way
 		if base := s.Log.Base; base.Chain == wanted.Chain {
@@ -250,11 +241,11 @@ func (g *group) pull() {
 	if g.n.cfg.Layout.Hosts > 1 {
 		ahead = farChunks
 	}
-	if f.waitsForRoom() && g.n.reached(f.retryAt) {
+	if g.waitsForRoom() && g.n.reached(f.retryAt) {
 		g.reserveFetch()
 	}
 	f.asked = max(f.asked, f.size)
-	for !f.waitsForRoom() && f.asked < min(f.offer.checkpoint.Size, f.reach(f.size, ahead)) {
+	for !g.waitsForRoom() && f.asked < min(f.offer.checkpoint.Size, f.reach(f.size, ahead)) {
 		f.asked = g.askFor(f.asked)
 	}
 }
@@ -270,10 +261,10 @@ func (g *group) reserveFetch() {
 	if missing := g.store.Chunks().MissingBytes(); missing > 0 && f.listed == f.offer.checkpoint {
 		bytes += missing + g.n.cfg.LogSpace/2 // unlike a chain, they take the place of nothing
 	}
-	if f.room.reserve(bytes, f.pulledAt) {
+	if g.reserve(bytes, f.pulledAt) {
 		f.reserved, f.pulledAt = size, g.n.now
 	} else {
-		f.retryAt, g.refusedAt = f.room.retryAt(), g.n.now
+		f.retryAt, g.refusedAt = g.berth.room.retryAt(), g.n.now
 		g.tellOfStarvation()
 	}
 }
@@ -303,7 +294,7 @@ func (g *group) onChunk(k *chunk) {
 	k.at, k.data = f.size, k.data[f.size-k.at:]
 	o := f.offer
 	_, err := f.file.WriteAt(k.data, k.at)
-	if f.room.lacked(err) {
+	if g.berth.room.lacked(err) {
 		g.refusedAt = g.n.now
 		g.dropFetch()
 		g.giveUpChain()
@@ -327,18 +318,18 @@ func (g *group) onChunk(k *chunk) {
 func (g *group) tendClaim() {
 	f := &g.fetch
 	abandoned := func() bool {
-		if f.waitsForRoom() {
+		if g.waitsForRoom() {
 			return f.occupied > 0 && f.offer.checkpoint.Chain != g.store.Log.Base.Chain && g.n.now > f.pulledAt+roomWatch
 		}
 		return g.n.reached(max(f.pulledAt, f.heardAt) + g.n.stretch(chunkPatience))
 	}
 	switch {
-	case f.room.claimed && (f.offer.term != g.term || abandoned()):
+	case g.berth.isPulling() && (f.offer.term != g.term || abandoned()):
 		g.dropFetch()
 		g.store.Growing = 0
 		g.store.Sweep()
-	case f.waitsForRoom():
-		if g.pull(); f.waitsForRoom() {
+	case g.waitsForRoom():
+		if g.pull(); g.waitsForRoom() {
 			g.n.reached(f.retryAt) // so that the Node steps then
 		}
 	}

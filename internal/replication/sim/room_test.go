@@ -325,3 +325,51 @@ func TestAnOverdueCheckpointTakesTheLastRoom(t *testing.T) {
 		c.copySavedHeap(5*mib, 5*time.Millisecond)
 	}
 }
+
+// The leader cannot save its heap, and so makes no offer. Its own disk has room for a far longer log than the others.
+func TestALogThatCannotBeCutFillsNoOtherDisk(t *testing.T) {
+	t.Parallel()
+	for small, want := range map[int]machine.Disk{1: machine.DiskHasRoom, 2: machine.DiskIsOverrun} {
+		c := beginCramped(t, sim.Options{Capacity: 64 * mib, Hosts: 3})
+		for host := range small {
+			c.Occupy(1+host, 42*mib)
+		}
+		c.grow(40*mib, 0)
+		for i := 0; i < 12*32 && c.disk < machine.DiskIsOverrun; i++ {
+			c.stream(0, 32<<10)
+		}
+		c.must(c.RunFor(5 * time.Second))
+		if c.disk != want {
+			t.Errorf("with %d small disks the machine was told %d", small, c.disk)
+		}
+		for _, id := range c.Layout().Seats(0) {
+			if use := c.DiskUse(id); c.Layout().HostOf(id) == 1 && use > 6*mib {
+				t.Errorf("with %d small disks a backup has taken %d bytes", small, use)
+			}
+		}
+		c.call(c.clients[0], toy.Job{})
+		c.unharmed()
+	}
+}
+
+// Each restart writes the log again, and each seat then fetches it anew beside its old one.
+func TestCrampedBackupsStartAgain(t *testing.T) {
+	t.Parallel()
+	c := beginCramped(t, sim.Options{Capacity: 64 * mib, Hosts: 3})
+	c.Occupy(1, 36*mib)
+	c.Occupy(2, 36*mib)
+	c.grow(40*mib, 0)
+	for i := 0; c.disk < machine.DiskIsOverrun; i++ {
+		if c.stream(0, 32<<10); i > 10*32 {
+			t.Fatal("the machine is not told to shrink")
+		}
+	}
+	for _, id := range c.Layout().Seats(0)[1:] {
+		c.Kill(id)
+	}
+	for _, id := range c.Layout().Seats(0)[1:] {
+		c.Restart(id)
+	}
+	c.call(c.clients[0], toy.Job{})
+	c.unharmed()
+}

@@ -1,0 +1,21 @@
+# qa5: a guest that only read its input filled other hosts' disks with its log
+
+**How it showed.** One host had 700 MiB of disk, and two had 120. A guest of 200 MiB read 113 MiB of input. Both keepers failed with `ENOSPC`, and never started again, since they needed room to write their logs anew.
+
+**Found by** a model that tested hosts that change, at c3ad71be.
+
+**Cause.** A leader claimed room for all copies of a long log, on its own disk. A backup looked at its disk only while it had an offer of a checkpoint, and a leader that cannot save makes none.
+
+**Fix.** Each seat claims on its own disk, unless its leader is there too (`replica/berth.go`). spec/room is the model.
+- A backup with a long log claims the room to write it again. When that would take the logs' reserve, it takes only what a quorum needs it for, and tells its leader.
+- The leader then tries a checkpoint. If none fits, and most seats say so, the machine is told to shrink. If other programs have taken their room, it waits, and `status` says so.
+- A journal does not write a log anew that would not fit.
+
+A seat that joins keeps its old log until it has fetched the new one. That is the second copy which it had claimed, so it is not counted again. Otherwise cramped backups that restarted would never have caught up.
+
+**Test.** `TestALogThatCannotBeCutFillsNoOtherDisk` and `TestCrampedBackupsStartAgain` in replication/sim.
+
+**Cost.** One more `statfs` for each checkpoint that a backup copies, and up to ten a second while its log is long and its leader on another host. The frame that tells of starvation has one more byte.
+One small disk of three stays `catching up` for as long as the guest lives, where it used to fail.
+
+**Not mended.** A seat still needs room to write its logs again when it starts. Another program can take that room, and so can hours of the trickle where no kill makes the machine smaller. The instance then waits, and says how much it needs.
