@@ -13,9 +13,12 @@
 
 A seat that joins keeps its old log until it has fetched the new one. That is the second copy which it had claimed, so it is not counted again. Otherwise cramped backups that restarted would never have caught up.
 
-**Test.** `TestALogThatCannotBeCutFillsNoOtherDisk` and `TestCrampedBackupsStartAgain` in replication/sim.
+**A wrong guess.** At first the backups set the pace, as they had for an offer with no room. The script passed, but the guest crawled and was never killed: each window of 1 MiB cost 18 s, the word to shrink queued behind them,
+and a leader that waits for a commit does not try its checkpoint. Now the backups name a pace, and the leader holds back only the mail. The guest ends with the documented message after 5 s.
 
-**Cost.** One more `statfs` for each checkpoint that a backup copies, and up to ten a second while its log is long and its leader on another host. The frame that tells of starvation has one more byte.
+**Test.** `TestALogThatCannotBeCutFillsNoOtherDisk`, `TestLargeWindowsDoNotHoldUpTheWordToShrink` and `TestCrampedBackupsStartAgain` in replication/sim.
+
+**Cost.** One more `statfs` for each checkpoint that a backup copies, and up to ten a second while its log is long and its leader on another host. The frame that tells of starvation has two more fields.
 One small disk of three stays `catching up` for as long as the guest lives, where it used to fail.
 
 **Not mended.** A seat still needs room to write its logs again when it starts. Another program can take that room, and so can hours of the trickle where no kill makes the machine smaller. The instance then waits, and says how much it needs.

@@ -183,7 +183,8 @@ func (r *refuge) forCheckpoint(t *tracker, v *saver, p *progress) (roomy []*back
 		r.soughtSince = n.now
 	}
 	v.reprieved = lacking <= g.size()/2 || len(roomy) > 0 && (!pressing || n.now < r.soughtSince+roomPatience)
-	return roomy, v.isHopeless() && (pressing || v.debt(p) <= refugeDebt)
+	hasShrunk := p.hints.Size < v.refusedSize // and so may fit here too
+	return roomy, v.isHopeless() && !hasShrunk && (pressing || v.debt(p) <= refugeDebt)
 }
 
 // leave has the seat call an election as soon as it holds the whole log.

@@ -284,9 +284,11 @@ func (v *saver) tell(inputs []input, p *progress) []input {
 // brake follows a window that has so many bytes of mail. It slows a log that is about to fill the disk, but stops it only at the last, since
 // what would make room comes by mail too.
 func (v *saver) brake(bytes int) {
+	rest := min(v.room.famine.pace*int64(bytes)/paceUnit, longestRest)
 	if v.room.cramps(v.entered) {
-		v.restUntil = v.n.now + v.room.timeFor(int64(bytes))
+		rest = max(rest, v.room.timeFor(int64(bytes)))
 	}
+	v.restUntil = v.n.now + rest
 }
 
 // takesMail reports whether the next window may have any. It waits for a checkpoint that has borrowed most of the logs' room.
@@ -301,7 +303,10 @@ func (v *saver) takesMail() bool {
 	if v.overweight && (v.reprieved || v.wronged) {
 		return false // nothing else keeps the log within the host's memory meanwhile
 	}
-	return !v.room.cramps(v.entered) || v.n.reached(v.restUntil) && !v.room.exhausted()
+	if v.room.cramps(v.entered) {
+		return v.n.reached(v.restUntil) && !v.room.exhausted()
+	}
+	return v.room.famine.pace == 0 || v.n.reached(v.restUntil)
 }
 
 // giveUpChain follows a write to a chain that found no room after all. Nothing has been promised of those bytes, so it is only a delay.

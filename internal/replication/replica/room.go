@@ -72,6 +72,8 @@ const (
 	// Writes wait for roomGrace before they are refused, so that idle kernels can drop what they need not keep. For provisional
 	// claims they wait up to roomPatience.
 	roomGrace, roomPatience = roomWatch + second/2, 60 * second
+	// longestRest is how long one window's mail may hold back the next.
+	longestRest = 20 * second
 )
 
 // tight reports that logs should be kept short, at a cost in speed.
@@ -238,9 +240,9 @@ func (r *room) exhausted() bool { return r.free < r.n.cfg.LogSpace/8 }
 
 // timeFor is how long it should take to log so much. All the kernels together then need seconds to take half of Config.LogSpace, and minutes for the rest.
 func (r *room) timeFor(bytes int64) int64 {
-	const toFill, lastPart, longest = 4 * second, 32, 20 * second
+	const toFill, lastPart = 4 * second, 32
 	left := max(r.forLogs()-r.n.cfg.LogSpace/2, r.free/lastPart, 1)
-	return int64(min(float64(longest), float64(toFill)*float64(bytes*r.seats*int64(r.n.cfg.Layout.Kernels))/float64(left)))
+	return int64(min(float64(longestRest), float64(toFill)*float64(bytes*r.seats*int64(r.n.cfg.Layout.Kernels))/float64(left)))
 }
 
 // RetryAt is when to ask again for what has been refused. Those who were refused together must not come back together.

@@ -11,11 +11,16 @@ type starvation struct {
 	uncut bool
 	// cramped says that its log is about to, and that no other program is to blame.
 	cramped bool
+	// pace is how long it should take to log paceUnit bytes, if the log is about to fill the disk for any reason.
+	pace int64
 }
+
+const paceUnit = 4 << 10
 
 func (s *starvation) Code(c *wire.Coder) {
 	c.Bool(&s.uncut)
 	c.Bool(&s.cramped)
+	wire.Number(c, &s.pace)
 }
 
 // hunger is what a leader has heard of that, since the backup last took a checkpoint.
@@ -31,7 +36,11 @@ func (r *room) starves(more int64) bool {
 
 func (g *group) tellOfStarvation() {
 	if r := &g.berth.room; r.starves(0) {
-		g.send(seatOf(g.fetch.offer.from), frameStarved, &starvation{cramped: g.isCramped() && r.starves(r.usurped())})
+		var s starvation
+		if g.isCramped() {
+			s.cramped, s.pace = r.starves(r.usurped()), r.timeFor(paceUnit)
+		}
+		g.send(seatOf(g.fetch.offer.from), frameStarved, &s)
 	}
 }
 
@@ -43,7 +52,7 @@ func (g *group) tellOfCramps() {
 	}
 	g.refusedAt, b.tellAt = g.n.now, r.retryAt()
 	g.n.reached(b.tellAt) // so that the Node steps then
-	g.send(seatOf(g.leaderID), frameStarved, &starvation{uncut: true, cramped: r.forLogs()+r.usurped() < g.n.cfg.LogSpace})
+	g.send(seatOf(g.leaderID), frameStarved, &starvation{uncut: true, cramped: r.forLogs()+r.usurped() < g.n.cfg.LogSpace, pace: r.timeFor(paceUnit)})
 }
 
 func (t *tracker) onStarved(seat int, s *starvation) {
@@ -62,14 +71,21 @@ type famine struct {
 	// wantsCut says that one which has the checkpoint needs the next. uncut says that so most seats have no room for their logs, and
 	// wronged that they would have but for other programs.
 	wantsCut, uncut, wronged bool
+	// pace is the quickest that they ask for, if there is no quorum without them. It counts at once.
+	pace int64
 }
 
 func (t *tracker) famine() (f famine) {
-	var hungry, cramped, uncut, uncutCramped int
+	var hungry, cramped, uncut, uncutCramped, slow int
+	pace := never
 	for _, b := range t.backups {
 		h, lacks := &b.hunger, b.checkpoint < t.g.store.Log.Base.Index
 		if t.n.now >= h.heardAt+roomWatch || h.uncut == lacks {
+			slow += oneIf(b.lost)
 			continue
+		}
+		if h.pace > 0 {
+			slow, pace = slow+1, min(pace, h.pace)
 		}
 		switch f.wantsCut = f.wantsCut || h.uncut; {
 		case h.heardAt <= h.since+roomGrace:
@@ -83,6 +99,9 @@ func (t *tracker) famine() (f famine) {
 	f.some, f.most, f.cramped = hungry > 0, hungry > half, cramped > half
 	f.uncut = cramped+uncutCramped > half
 	f.wronged = cramped+uncut > half && !f.uncut
+	if slow > half && pace != never {
+		f.pace = pace
+	}
 	return f
 }
 
@@ -94,11 +113,15 @@ func oneIf(so bool) int {
 }
 
 // trickles reports that a backup whose log is cramped takes this append all the same. It takes a few if its leader can commit nothing
-// without it, since what makes the machine smaller must go through the log too.
+// without it, since what makes the machine smaller must go through the log too. At first it leaves the pace to the leader, which can hold back
+// the mail alone: here a large window would hold up the very one that tells the machine to shrink.
 func (g *group) trickles(m *raftMessage) bool {
 	b := &g.berth
 	if !g.isCramped() || m.commit > g.store.Log.LastIndex() || g.n.now < b.trickleAt || b.room.exhausted() {
 		return false
+	}
+	if b.room.forLogs() > g.n.cfg.LogSpace/2 {
+		return true
 	}
 	var bytes int64
 	for _, e := range m.entries {

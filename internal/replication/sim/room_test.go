@@ -343,7 +343,7 @@ func TestALogThatCannotBeCutFillsNoOtherDisk(t *testing.T) {
 			t.Errorf("with %d small disks the machine was told %d", small, c.disk)
 		}
 		for _, id := range c.Layout().Seats(0) {
-			if use := c.DiskUse(id); c.Layout().HostOf(id) == 1 && use > 6*mib {
+			if use := c.DiskUse(id); c.Layout().HostOf(id) == 1 && use > 9*mib {
 				t.Errorf("with %d small disks a backup has taken %d bytes", small, use)
 			}
 		}
@@ -372,4 +372,19 @@ func TestCrampedBackupsStartAgain(t *testing.T) {
 	}
 	c.call(c.clients[0], toy.Job{})
 	c.unharmed()
+}
+
+// A backup that took such windows one at a time, each after its due rest, would keep the word from the machine for a minute.
+func TestLargeWindowsDoNotHoldUpTheWordToShrink(t *testing.T) {
+	t.Parallel()
+	c := beginCramped(t, sim.Options{Capacity: 64 * mib, Hosts: 3})
+	c.Occupy(1, 42*mib)
+	c.Occupy(2, 42*mib)
+	c.grow(40*mib, 0)
+	for range 32 {
+		c.clients[0].Send(toy.Job{Pages: 1, Cargo: make([]byte, mib/2)}.Encode())
+	}
+	if c.must(c.RunFor(10 * time.Second)); c.disk != machine.DiskIsOverrun {
+		t.Errorf("the machine was told %d of the disk", c.disk)
+	}
 }
