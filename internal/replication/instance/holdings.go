@@ -17,6 +17,9 @@ type holdings struct {
 	file     *os.File
 	byKernel map[int]int64
 	sum      int64
+	// homes is a file like that for the kernels that are at home, of which an instance has at most one. That holds atHome.
+	homes  *os.File
+	atHome int64
 }
 
 const (
@@ -27,11 +30,11 @@ const (
 
 // newHoldings returns nil if the host's memory is not known, or the file cannot be made. Nothing then waits for room.
 func newHoldings(cfg Config) replica.Memory {
-	file := openRoll(cfg, holdingsFile(cfg))
+	file, homes := openRoll(cfg, holdingsFile(cfg)), openRoll(cfg, homesFile(cfg))
 	if file == nil {
 		return nil
 	}
-	return &holdings{cfg: cfg, file: file, byKernel: map[int]int64{}}
+	return &holdings{cfg: cfg, file: file, homes: homes, byKernel: map[int]int64{}}
 }
 
 // openRoll opens one of the empty files whose locks are counted, or returns nil.
@@ -46,6 +49,7 @@ func openRoll(cfg Config, path string) *os.File {
 
 func holdingsDir(cfg Config) string  { return filepath.Join(cfg.Chip.State, "holdings") }
 func holdingsFile(cfg Config) string { return filepath.Join(holdingsDir(cfg), "roll") }
+func homesFile(cfg Config) string    { return filepath.Join(holdingsDir(cfg), "homes") }
 
 // mostHeld leaves an eighth for the instances themselves, their logs and their garbage.
 func mostHeld(cfg Config) int64 { return cfg.Memory / 8 * 7 }
@@ -53,6 +57,15 @@ func mostHeld(cfg Config) int64 { return cfg.Memory / 8 * 7 }
 func (h *holdings) Hold(kernel int, bytes int64) {
 	h.sum, h.byKernel[kernel] = h.sum-h.byKernel[kernel]+bytes, bytes
 	setHeld(h.file, h.cfg.ID, h.sum)
+}
+
+func (h *holdings) HoldAtHome(_ int, bytes int64) {
+	h.atHome = bytes
+	setHeld(h.homes, h.cfg.ID, bytes)
+}
+
+func (h *holdings) AtHome() (held, most int64) {
+	return h.atHome + heldBeside(h.cfg, homesFile(h.cfg)), mostHeld(h.cfg)
 }
 
 // setHeld makes an instance's lock so long.

@@ -27,6 +27,9 @@ type Memory interface {
 	// A machine that holds so many bytes asks once in each Interval.
 	Spills() bool
 	Interval(bytes int64) int64
+	// HoldAtHome follows Hold for a kernel that is at home. AtHome is what all such hold of the host, and the most that Fits.
+	HoldAtHome(kernel int, bytes int64)
+	AtHome() (held, most int64)
 }
 
 const (
@@ -62,7 +65,9 @@ func (v *saver) pastItsPeak(p *progress) bool {
 func (g *group) hold(weight uint64) {
 	if memory := g.n.cfg.Memory; memory != nil && weight != g.weight {
 		g.weight = weight
-		memory.Hold(g.kernel, int64(weight*memoryUnit))
+		if memory.Hold(g.kernel, int64(weight*memoryUnit)); g.isAtHome() {
+			memory.HoldAtHome(g.kernel, int64(weight*memoryUnit))
+		}
 	}
 }
 
@@ -104,20 +109,46 @@ func (g *group) couldRun() bool {
 // counts too, at each seat and as garbage. What the machine has sent is no part of that.
 func (l *leader) weigh() {
 	g, v, memory := l.g, &l.saver, l.n.cfg.Memory
-	weight, uncut := weightOf(l.progress.hints), memory != nil && v.lacks > 0 && v.entered > l.n.cfg.longestLog(l.progress.hints.Size)
-	if uncut {
-		weight += uint64(v.entered * (v.room.seats + 1) / memoryUnit)
+	var log int64
+	if memory != nil && v.lacks > 0 && v.entered > l.n.cfg.longestLog(l.progress.hints.Size) {
+		log = v.entered * (v.room.seats + 1)
 	}
+	weight := weightOf(l.progress.hints) + uint64(log/memoryUnit)
 	grown := weight > g.weight
 	if grown || weight < g.weight && l.windows.begun(&l.progress) {
 		g.hold(weight)
-		v.overweight = uncut && !memory.Fits()
+	}
+	if grown || log == 0 || v.weighedAt < v.refusedAt {
+		v.burden, v.weighedAt = g.burdenOf(log), v.refusedAt
 	}
 	if memory != nil && g.lead == l && (grown || l.cramped) && !g.isAtHome() && memory.Bursts() {
 		l.standStill()
 	} else {
 		l.cramped = false
 	}
+}
+
+// A burden is what a long log that no checkpoint can cut means for its host's memory.
+type burden uint8
+
+const (
+	bearable burden = iota
+	// crowded says that the host has too little, but that faults or changes of hosts may be why. Mail is then taken slowly.
+	crowded
+	// overweight says that the log would not fit without those either, so the machine must shrink.
+	overweight
+)
+
+// burdenOf judges a log that takes so many bytes. To be overweight, it must be what tips the kernels that are at home over the host's
+// memory, or be more than all of that by itself. Stand-ins, standbys and heirs count against nobody.
+func (g *group) burdenOf(log int64) burden {
+	if log == 0 || g.n.cfg.Memory.Fits() {
+		return bearable
+	}
+	if held, most := g.n.cfg.Memory.AtHome(); log > most || g.isAtHome() && held > most && held-log <= most {
+		return overweight
+	}
+	return crowded
 }
 
 // standStill holds up a stand-in's threads. A successor would run the last window in full, so the kernel is offered only once that is empty.

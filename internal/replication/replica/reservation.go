@@ -25,8 +25,9 @@ type budget struct {
 	wronged bool
 	// The machine was last told to shrink at overrunAt, when it had overrunSize. At the last refusal it had refusedSize.
 	overrunAt, overrunSize, refusedSize int64
-	// overweight says that the host has no memory for a log which no checkpoint can cut.
-	overweight bool
+	// burden is what the log meant for the host's memory just after the refusal at weighedAt.
+	burden    burden
+	weighedAt int64
 	// reprieved says that another host may yet save the machine.
 	reprieved bool
 	// Its files took atMargin when they last had room to swell, and have had none since swollenSince, unless that is zero.
@@ -253,7 +254,7 @@ func (v *saver) isHopeless() bool {
 
 // isPressed reports that the log is about to fill this disk, those of most seats, or the host's memory.
 func (v *saver) isPressed() bool {
-	return v.room.cramps(v.entered) || v.overweight || v.room.famine.uncut
+	return v.room.cramps(v.entered) || v.burden == overweight || v.room.famine.uncut
 }
 
 // overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint can cut it.
@@ -283,8 +284,14 @@ func (v *saver) tell(inputs []input, p *progress) []input {
 
 // brake follows a window that has so many bytes of mail. It slows a log that is about to fill the disk, but stops it only at the last, since
 // what would make room comes by mail too.
-func (v *saver) brake(bytes int) {
-	rest := min(v.room.famine.pace*int64(bytes)/paceUnit, longestRest)
+// On a host that is crowded, the log may grow in crowdedTime by as much as it could before that counted.
+func (v *saver) brake(bytes int, p *progress) {
+	const crowdedTime = 30 * second
+	pace := v.room.famine.pace
+	if v.burden == crowded {
+		pace = max(pace, crowdedTime*paceUnit/v.n.cfg.longestLog(p.hints.Size))
+	}
+	rest := int64(min(float64(pace)*float64(bytes)/paceUnit, float64(longestRest)))
 	if v.room.cramps(v.entered) {
 		rest = max(rest, v.room.timeFor(int64(bytes)))
 	}
@@ -300,13 +307,13 @@ func (v *saver) takesMail() bool {
 	if v.lentSince != 0 && v.n.now < v.lentSince+roomWatch && !v.n.reached(v.room.readAt+roomFresh) {
 		return false
 	}
-	if v.overweight && (v.reprieved || v.wronged) {
+	if v.burden == overweight && (v.reprieved || v.wronged) {
 		return false // nothing else keeps the log within the host's memory meanwhile
 	}
 	if v.room.cramps(v.entered) {
 		return v.n.reached(v.restUntil) && !v.room.exhausted()
 	}
-	return v.room.famine.pace == 0 || v.n.reached(v.restUntil)
+	return v.room.famine.pace == 0 && v.burden != crowded || v.n.reached(v.restUntil)
 }
 
 // giveUpChain follows a write to a chain that found no room after all. Nothing has been promised of those bytes, so it is only a delay.

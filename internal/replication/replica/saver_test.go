@@ -55,11 +55,15 @@ func TestALogDoesNotGrowWithItsHeap(t *testing.T) {
 	}
 }
 
-// smallHost has so much memory.
-type smallHost struct{ memory, held int64 }
+// smallHost has so much memory. Beside one kernel it has others that are at home, and strangers.
+type smallHost struct{ memory, held, others, strangers int64 }
+
+func (h *smallHost) HoldAtHome(int, int64) {}
+
+func (h *smallHost) AtHome() (held, most int64) { return h.held + h.others, h.memory }
 
 func (h *smallHost) Hold(_ int, bytes int64) { h.held = bytes }
-func (h *smallHost) Fits() bool              { return h.held <= h.memory }
+func (h *smallHost) Fits() bool              { return h.held+h.others+h.strangers <= h.memory }
 func (h *smallHost) Bursts() bool            { return false }
 func (h *smallHost) Spills() bool            { return false }
 func (h *smallHost) Interval(int64) int64    { return second }
@@ -75,6 +79,38 @@ func TestALogThatCannotBeCutIsBoundedByMemory(t *testing.T) {
 		l.saver.entered, l.saver.logged = logged, logged+1<<30 // the rest has been sent, and takes no memory
 		if l.weigh(); l.saver.overrun() != (logged > 64<<20) {
 			t.Errorf("a log of %d MiB is misjudged", logged>>20)
+		}
+	}
+}
+
+func TestALogIsOverweightOnlyByWhatItAdds(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		seat                   int
+		log, others, strangers int64
+		want                   burden
+	}{
+		{log: 16, others: 100, want: bearable},
+		{log: 16, others: 150, want: overweight},
+		{log: 16, strangers: 250, want: crowded},
+		{log: 16, others: 250, want: crowded}, // as after a host has been added
+		{log: 60, strangers: 250, want: overweight},
+		{seat: 1, log: 60, others: 100, want: crowded},
+		{seat: 1, log: 120, want: overweight},
+	} {
+		host := &smallHost{memory: 448 * mib, others: c.others * mib, strangers: c.strangers * mib}
+		n := &Node{now: 100 * second, cfg: Config{MaxLog: 4 * mib, LogRoom: 8 * mib, Memory: host}}
+		g := &group{n: n, seats: []int{0, 8, 9}, seat: c.seat}
+		l := &leader{g: g, n: n, saver: saver{n: n, budget: budget{room: newRoom(g), lacks: 1, hopelessSince: second, refusedAt: n.now, entered: c.log * mib}}}
+		l.progress.hints.Size = 250 * mib
+		l.weigh()
+		l.saver.brake(mib, &l.progress)
+		if v := &l.saver; v.burden != c.want || v.overrun() != (c.want == overweight) || v.takesMail() == (c.want == crowded) {
+			t.Errorf("%+v: the burden is %d, the machine must shrink: %t, and it takes mail: %t", c, v.burden, v.overrun(), v.takesMail())
+		}
+		host.memory, l.saver.refusedAt = 1000*mib, n.now+1
+		if l.weigh(); l.saver.burden != bearable {
+			t.Errorf("%+v: the verdict outlasts its cause", c)
 		}
 	}
 }

@@ -17,6 +17,8 @@ type Wait struct {
 	Memory bool `json:"memory,omitempty"`
 	// Disk says that its mail is held back for want of room which other programs have taken.
 	Disk bool `json:"disk,omitempty"`
+	// Log says that its mail is held back because its host has no memory for a longer log.
+	Log bool `json:"log,omitempty"`
 	// Pool says that some of its guests wait for memory that a fault has taken from its pool. Its other work goes on.
 	Pool bool `json:"pool,omitempty"`
 	// Queued are the jobs that it keeps waiting.
@@ -31,7 +33,7 @@ func (l *leader) commitOverdue() bool { return l.windows.flyingFor() > overdue }
 
 func (l *leader) wait() (w Wait) {
 	w.Memory, w.Pool, w.Queued = l.cramped, l.progress.hints.Crowded, l.progress.hints.Queued
-	w.Disk = l.saver.awaitsRoom()
+	w.Disk, w.Log = l.saver.awaitsRoom(), l.saver.burden == crowded && len(l.inbox.ready) > 0 && l.n.now < l.saver.restUntil
 	w.Date, w.Majority = l.waiting && l.n.date.unknown, l.waiting || len(l.inbox.quarantine) > 0
 	for _, b := range l.tracker.backups {
 		if l.commitOverdue() && l.inFlight() && b.match < l.windows.last.Index { // with no machine, a window flies on after its commit

@@ -23,3 +23,14 @@ func (p *process) Bursts() bool { return !p.Fits() }
 func (p *process) Spills() bool { return false }
 
 func (p *process) Interval(int64) int64 { return int64(time.Hour) }
+
+func (p *process) HoldAtHome(_ int, bytes int64) { p.atHome = bytes }
+
+func (p *process) AtHome() (held, most int64) {
+	for _, in := range p.chip.instances {
+		if in.process != nil && in.host == p.instance.host {
+			held += in.process.atHome
+		}
+	}
+	return held, p.chip.opts.HostMemory
+}

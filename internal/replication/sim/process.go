@@ -38,6 +38,7 @@ type process struct {
 	stepAt       int64
 	logSyncs     int
 	holds        map[int]int64 // of the host's memory, by kernel
+	atHome       int64         // the part of that which its own kernel holds
 	said         string        // in this event
 	found        map[[32]byte]bool
 }
