@@ -40,8 +40,11 @@ It says that only while it has a stand-in or a debt. Otherwise its pool fits it,
 a kernel goes home if it or its stand-in's guests wait, though its home is slow or it cannot be saved. A job that others wait for keeps only what it uses.
 
 **E. The disk.** A seat writes nothing that it has not claimed on its own disk, and that includes its log and the rewriting of it. One that cannot claim takes no entries, and says so.
-A process is promised that it may run unsaved while its kernel's log is within that kernel's part of its own host's disk and memory. The part follows from the members and from the most room that the chip has had.
-What strangers, heirs or other programs hold is not in that sum. They can only make mail wait.
+A process may run unsaved until its kernel's log is about to fill the leader's disk or those of most seats, or is what tips the kernels that are at home on its host over the memory.
+Room that other programs have taken, and memory that strangers and heirs hold, can only make mail wait.
+
+This was first drawn with a fixed part of the disk and of the memory for each kernel's log. That fails both ways. A guest that lived on a host's slack would be killed as soon as a fault took the slack.
+And where guests' files have filled the disk, a log within its part would wait for ever. What is left is that the logs and files which a disk inherits from a lost host do count against its own guests.
 
 ## Options that lose
 | option | why |
@@ -88,7 +91,7 @@ Both exist now, and already guard a kernel whose instance alone has died, which 
 | nb6 | One large `read` of a dormant job kills another | A, and the reader is parked after the call | 2, 5 |
 | nb2 | An idle job keeps its peak set aside | D | 4 |
 
-Of the earlier ones, A replaces the fixes of p1, n3 and aa2, and keeps p3's. C keeps those of p2, ad5 and n307. E keeps the one figure of aw1 and bi2, and its single reading makes bc5 and bu1 impossible.
+Of the earlier ones, A replaces the fixes of p1, n3 and aa2, and keeps p3's. C keeps those of p2, ad5 and n307. E keeps those of aw1, bi2, bc5 and bu1.
 
 **ma3 looks small and is not.** `room.seats` is wrong for the leader's own checkpoint. But it also stands in for the copies that other hosts' leaders put on this disk, for which nobody else claims ahead.
 To count only local seats before step 8 would let backups fill a disk, which is qa5.
@@ -105,10 +108,10 @@ Each lands alone, with its test, and leaves the chip no worse.
 | 4 | A dormant job has what it uses, and is reminded like any other. If all that have memory are dormant or parked, the first that is parked gets its whole limit, and the excess is a debt. Without that, and so before step 2, a job that wants its peak again would hang a pipeline | `Reservation.peak` as the amount |
 | 5 | Long calls wait between pieces while their job is parked. The balancer keeps a job with a limit in its anchor's pool, unless another's dispatcher has room that nobody has claimed | |
 | 6 | Pools that follow only the members. Where kernels run is still told, for the queue's cores alone, and makes no version | `IsStranger`, `LeftBehind`, `ownPool`, `Crowded`, `crowdedGap`, the `away` of `poolsOn`, and `leader.standStill` for a kernel that is loaded |
-| 7 | A hand-back that needs no checkpoint: the own instance replays as a warm standby. An ailing host gets back a kernel whose stand-in is full. `FileCensus.Saved` and `replaceDamaged` stop waiting for a hopeless checkpoint too | the wait for `v.wanted` |
-| 8 | A backup claims `Logs` as its log grows, with an offer or without, and says that it starves. `tidyJournal` claims before it rewrites. A seat that cannot start for room drops its log if its group has gone on, and joins as an empty one | `waitsForRoom` as a condition of `overfull` |
-| 9 | One function says whether a log is beyond its part, from one reading. Any other shortage holds mail back. The message names memory if that was short | `overweight` by `Fits`; `wronged` as a field |
-| 10 | Backups claim for files and for the spare copy. The leader counts only the seats on its own disk | `room.seats` as a factor |
+| 7 | **Built** ([ma2](bugs/ma2-unsaved-kernel-is-never-handed-back.md)). A hand-back that needs no checkpoint: the own instance replays as a warm standby. `FileCensus.Saved` fails for a hopeless checkpoint. Not built: the way home for a host that ails, and any change to `replaceDamaged` | the wait for `v.wanted` |
+| 8 | **Built** ([qa5](bugs/qa5-a-log-fills-other-hosts-disks.md), [model](../spec/room/model.go)). A backup claims `Logs` as its log grows, with an offer or without, and says that it starves. `tidyJournal` rewrites only what fits. Not built: a seat that drops its log in order to start, which would make a bad disk of a good one | `waitsForRoom` as a condition of `overfull` |
+| 9 | **Built** for memory ([ma1](bugs/ma1-a-lost-host-kills-an-unsaved-guest.md)). `burdenOf` says from one reading whether a log is to blame. Any other shortage slows the mail. On the disk, blame is still by `wronged` | `overweight` by `Fits` |
+| 10 | **Built** ([ma3](bugs/ma3-five-seats-need-six-copies.md)). Backups pledge the room for a checkpoint and its spare copy, and the leader then counts only the seats on its own disk. Files are claimed for as before | `room.seats` as the only factor |
 
 Steps 2 to 6 are of the kernel, and 7 to 10 of replication, so two can work at once. Steps 2, 3 and 6 change what a replay does, and 8 changes a frame.
 An archive has no living process, so it needs no cohorts. Step 6 ends "a guest that wants more of a host that is full from standing in waits", wherever there is a disk:
@@ -117,7 +120,7 @@ An archive has no living process, so it needs no cohorts. Step 6 ends "a guest t
 ## The model
 [spec/promises](../spec/promises/model.go) has A to C, for two jobs on three unequal hosts, with a silence at any time and two changes. It holds, and finds each of eight wrong variants within six steps. Five stand for today's code.
 For jobs with no limit its judge is close to the rule itself, so what it shows is that the parts agree: the choice of the victim, moves, limits beside cohorts, and that no hog is spared.
-It takes a kernel's knowledge of the others as instant, and has no files, no eighth that is kept for small jobs, and no logs. Step 3 should extend `spec/allowance` with a pass that meets a new version, and step 8 needs a model of its own.
+It takes a kernel's knowledge of the others as instant, and has no files, no eighth that is kept for small jobs, and no logs. Step 3 should extend `spec/allowance` with a pass that meets a new version. Steps 8 and 10 have [their own](../spec/room/model.go).
 
 ## The simulation
 It belongs in internal/kernel, on `sim.Chip`, with real kernels and real replication. Today the tests of pools send `Regroup` by hand, and those of disks run toys, so no test has both.

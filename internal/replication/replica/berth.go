@@ -11,6 +11,9 @@ type berth struct {
 	room room
 	// pulling is the part of its claim that is for the chain on offer.
 	pulling Claim
+	// pledged is the part that is for a checkpoint to come, until a time. spare is for the next after that, which may begin a new chain.
+	pledged             Claim
+	pledgedUntil, spare int64
 	// It may next take a trickle at trickleAt, and say that it starves at tellAt.
 	trickleAt, tellAt int64
 }
@@ -40,7 +43,9 @@ func (g *group) claimsForItself() bool {
 
 // backupClaim is all that a backup needs. A log that is taking the place of an old one (wal.Store.Branch) is the second copy that was claimed for.
 func (g *group) backupClaim() Claim {
-	c, s := g.berth.pulling, g.store
+	b, s := &g.berth, g.store
+	c := b.pulling.Join(b.pledged)
+	c.Spare = max(c.Spare, min(b.spare, s.Log.Base.Size))
 	if g.berth.room.isLong(s.Log.Size) && g.claimsForItself() {
 		if c.Logs = s.Log.Size; s.Old != nil {
 			c.Logs = max(0, c.Logs-s.Old.Size)
@@ -54,6 +59,9 @@ func (g *group) claimRoom() {
 	r := &g.berth.room
 	if r.host == nil || g.lead != nil {
 		return
+	}
+	if b := &g.berth; b.pledged != (Claim{}) && g.n.reached(b.pledgedUntil) {
+		b.pledged = Claim{}
 	}
 	if need := g.backupClaim(); need.Logs > 0 {
 		r.update(need, false)

@@ -353,6 +353,12 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		if g.lead != nil {
 			handle(body, func(r *tellRoom) { g.lead.tracker.onTellRoom(seat, r) })
 		}
+	case framePlea:
+		handle(body, func(p *plea) { g.onPlea(seat, p) })
+	case framePledge:
+		if g.lead != nil {
+			handle(body, func(p *pleaAnswer) { g.lead.tracker.onPledge(seat, p) })
+		}
 	case frameRecall:
 		handle(body, func(r *recall) { g.onRecall(seat, r) })
 	case frameReplayed:

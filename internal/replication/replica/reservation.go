@@ -11,6 +11,7 @@ type budget struct {
 	queued, owed, awaited int64
 	// copiedUntil is until when those are taken to be copying it, or to be waiting for their turn.
 	copiedUntil int64
+	canvass     canvass
 	// reserved is for the checkpoint that is next, or is being saved.
 	reserved reservation
 	// lacks is the size of a checkpoint that is due and does not fit. It was last refused at refusedAt, and may be asked for again at RetryAt.
@@ -54,6 +55,7 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 	const times = 4 // garbage that is not watched takes at most a quarter of what is left unclaimed
 	v.room.update(v.claim(p), !v.room.slight(times*v.room.seats*v.garbage(p)))
 	v.judgeWrites(p)
+	v.seekPledges(p, t)
 	if r := &v.room; r.others.Writing == 0 || r.free-r.others.Writing >= v.n.cfg.LogSpace/2 {
 		v.lentSince = 0
 	} else if v.lentSince == 0 {
@@ -75,7 +77,7 @@ func (v *saver) claim(p *progress) Claim {
 		c.Provisional = c.Files
 	}
 	if o := &v.reserved; v.next || v.saving != nil {
-		c.Writing, c.Owed, c.Spare = o.bytes, c.Owed+(seats-1)*o.growth, max(c.Spare, o.live)
+		c.Writing, c.Owed, c.Spare = o.bytes, c.Owed+(v.room.copies(*o)-1)*o.growth, max(c.Spare, o.live)
 	}
 	return c
 }
@@ -179,11 +181,20 @@ func (v *saver) wouldPay(growth int64) bool {
 
 // choose returns the kind of checkpoint that is best, unless only the other fits beside these claims.
 func (v *saver) choose(p *progress, others Claim) (_ reservation, fits bool) {
+	return v.chooseWithin(p, others, v.canvass.covers)
+}
+
+// chooseWithin supposes that other hosts have pledged the room for a chain of that size.
+func (v *saver) chooseWithin(p *progress, others Claim, pledged int64) (_ reservation, fits bool) {
+	admits := func(o *reservation) bool {
+		o.pledged = pledged > 0 && v.store.Log.Base.Size+o.growth <= pledged
+		return v.room.admits(*o, others)
+	}
 	best := v.reservation(p, v.startsChain(p))
-	if v.room.host == nil || v.room.admits(best, others) {
+	if v.room.host == nil || admits(&best) {
 		return best, true
 	}
-	if other := v.reservation(p, !best.whole); !v.mustStartChain() && v.room.admits(other, others) {
+	if other := v.reservation(p, !best.whole); !v.mustStartChain() && admits(&other) {
 		return other, true
 	}
 	return best, false
@@ -240,7 +251,7 @@ func (v *saver) refuse(p *progress, o reservation) {
 	// A log may become long before the next refusal, so whatever is hopeless must know who is to blame.
 	if v.wronged = false; !v.excused && (v.room.isLong(v.entered) || v.isHopeless()) {
 		others.Writing -= v.room.usurped()
-		_, v.wronged = v.choose(p, others)
+		_, v.wronged = v.chooseWithin(p, others, v.canvass.hopesFor())
 	}
 }
 

@@ -200,12 +200,22 @@ type reservation struct {
 	lastResort bool
 	// overdue says that none has fitted for a while, and that waiting will not help.
 	overdue bool
+	// pledged says that the seats on other hosts answer for their own disks: see pledge.go.
+	pledged bool
+}
+
+// copies is how many seats' room for a checkpoint must be found on this disk.
+func (r *room) copies(o reservation) int64 {
+	if o.pledged {
+		return r.here
+	}
+	return r.seats
 }
 
 // admits reports whether there is room for o on every seat, beside these claims. Seats that begin a new chain take turns
 // if they must, and each drops its old one before the next begins.
 func (r *room) admits(o reservation, others Claim) bool {
-	logs, left := r.n.cfg.LogSpace, r.free-others.Writing-r.seats*o.growth
+	logs, left := r.n.cfg.LogSpace, r.free-others.Writing-r.copies(o)*o.growth
 	// Whatever grows leaves the spare copy alone, or a seat with an old chain could never take the new one.
 	afterwards := left - others.Owed - max(o.live, others.Spare)
 	switch {

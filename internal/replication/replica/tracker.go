@@ -52,6 +52,7 @@ type backup struct {
 	chunksOwed, deniedSince int64
 	hunger                  hunger
 	lodging                 lodging
+	surety                  surety
 	damaged                 uint64 // the last chain that it could not copy
 	pulledAt                int64
 	arrears                 arrears

@@ -29,6 +29,7 @@ func samples() []wire.Coded {
 		&moved{1}, &ack{1, 2, 3}, &unreachable{1}, &appended{raftMessage: raftMessage{kind: pb.MsgApp, to: 9, from: 8, term: 4, entries: entries}, haste: atOnce},
 		&parcel{wire.Position{Term: 1, Index: 2}, []uint64{9, 10}, 3, 4, Mail, nil},
 		&starvation{true, true, 1}, &askRoom{1, true, 2}, &tellRoom{true, true, 1}, &marker{1, 2, true}, &recall{1, []takenBy{{2, 3}}}, &replayed{1},
+		&plea{1, 2, true, true}, &pleaAnswer{1, true, true},
 		&ledger{1, 2, 3, "why", []ledgerLine{{4, 5, 11, 12, 6, 7, [][]byte{{8}}, 9, 10}}},
 	}
 }

@@ -388,3 +388,41 @@ func TestLargeWindowsDoNotHoldUpTheWordToShrink(t *testing.T) {
 		t.Errorf("the machine was told %d of the disk", c.disk)
 	}
 }
+
+// Each disk has room for the heap and its spare copy, and none for a copy for every seat.
+func TestAHeapNeedsRoomOnlyForTheSeatsOfEachDisk(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(4) {
+		c := beginCramped(t, sim.Options{Seed: seed, Capacity: 48 * mib, Hosts: 3 + 2*int(seed%2), Failures: 1 + int(seed%2), Lossy: seed%4 > 1})
+		c.grow(14*mib, 0)
+		c.must(c.RunFor(2 * time.Second))
+		for _, id := range c.Layout().Seats(0) {
+			if use := c.DiskUse(id); use < 14*mib {
+				t.Errorf("seed %d: instance %d has only %d bytes", seed, id, use)
+			}
+		}
+		c.Kill(0) // a new leader begins a new chain
+		c.Restart(0)
+		c.stream(0, 12*mib)
+		if c.unharmed(); c.disk != machine.DiskHasRoom {
+			t.Errorf("seed %d: the machine was told %d of the disk", seed, c.disk)
+		}
+	}
+}
+
+// Every disk is to have a copy of each, and has room for those of one.
+func TestHeapsOfSeveralHostsDoNotAllTakeTheSameRoom(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(4) {
+		c := beginCramped(t, sim.Options{Seed: seed, Capacity: 48 * mib, Hosts: 3, Lossy: seed%4 > 1})
+		c.grow(14*mib, 0, 1, 2)
+		c.must(c.RunFor(5 * time.Second))
+		saved := 0
+		for kernel := range 3 {
+			saved += c.DiskUse(kernel) / (14 * mib)
+		}
+		if c.unharmed(); saved != 1 || c.takeovers() != 0 || c.disk != machine.DiskHasRoom {
+			t.Errorf("seed %d: %d are saved after %d take-overs, and the machines were told %d", seed, saved, c.takeovers(), c.disk)
+		}
+	}
+}

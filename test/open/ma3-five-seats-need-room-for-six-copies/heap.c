@@ -1,1 +1,0 @@
-../rigs/heap-of-ma1.c
