@@ -167,12 +167,10 @@ func (c *End) Push(payload []byte) {
 	}
 }
 
-// Forget is for an end that has not heard from the other, which is known to have committed so many messages. It returns the bytes that leave the queue.
-func (c *End) Forget(taken uint64) (bytes int) {
-	before := c.Queued
+// Forget is for an end that has not heard from the other, which is known to have committed so many messages.
+func (c *End) Forget(taken uint64) {
 	c.dequeue(taken)
 	c.Posted, c.Heard = max(c.Posted, c.Acked), c.Made
-	return before - c.Queued
 }
 
 func (c *End) dequeue(taken uint64) {

@@ -75,7 +75,9 @@ func (s standby) forget(taken []takenBy) (index uint64) {
 		return true
 	}))
 	for _, c := range s.post.links {
-		s.post.queued -= c.Forget(counts[c.Peer])
+		s.post.outbox.count(c, -1)
+		c.Forget(counts[c.Peer])
+		s.post.outbox.count(c, 1)
 	}
 	if warm && p.failure == nil {
 		return s.of.LastIndex() // word of the last commits may be yet to come

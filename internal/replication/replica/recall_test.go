@@ -18,7 +18,7 @@ func TestARecalledStandbyKeepsOnlyWhatItsPeersLack(t *testing.T) {
 	if len(left) != 3 || left[0].to != 2 || left[1].verdict == nil || string(left[2].payload) != "c" {
 		t.Errorf("the engine keeps %+v", left)
 	}
-	if c.Sent != 2 || c.Acked != 2 || s.post.queued != 0 || c.Forked() {
-		t.Errorf("%d bytes are queued, and the channel is %+v", s.post.queued, c.End)
+	if c.Sent != 2 || c.Acked != 2 || s.post.outbox.bytes != 0 || c.Forked() {
+		t.Errorf("%d bytes are queued, and the channel is %+v", s.post.outbox.bytes, c.End)
 	}
 }
