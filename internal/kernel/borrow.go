@@ -266,9 +266,10 @@ func (r askLoan) answer(t *node.Task) loan {
 
 // makeRoom is an askLoan for which the lender first gives up all that it can have again.
 type makeRoom struct {
-	ask    askLoan
-	owning node.Round
-	exile  vm.Exile
+	ask        askLoan
+	owning     node.Round
+	homecoming vm.Homecoming
+	exile      vm.Exile
 }
 
 func (r *makeRoom) Serve(t *node.Task) (any, error) {
@@ -282,9 +283,12 @@ func (r *makeRoom) Serve(t *node.Task) (any, error) {
 	if err := r.owning.Wait(); err != nil {
 		return nil, err
 	}
+	if err := r.homecoming.Step(t, r.ask.Bytes); err != nil {
+		return nil, err
+	}
 	countOverhead(n)
 	m.DropCopies()
-	stored := m.StoreFiles(r.ask.Bytes)
+	stored := m.StoreFiles(r.ask.Bytes) || r.homecoming.Sent > 0
 	relieved := t.From == n.ID && !m.Short()
 	if relieved {
 		m.Borrowed(0) // those who wait go on, before the copies come back

@@ -1,6 +1,7 @@
 package kernel_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -34,6 +35,17 @@ func TestBorrowing(t *testing.T) {
 func TestBlame(t *testing.T) {
 	t.Parallel()
 	onSmallPool(t, []greed{{args: "freed 0"}, {args: "inodes 1"}, {args: "pipes 6"}})
+}
+
+// Pages that other kernels have stored to go to the disk, by way of their file's home.
+func TestMappedOutputsCanOutgrowThePool(t *testing.T) {
+	t.Parallel()
+	onSmallPool(t, []greed{{args: "linker 6"}})
+}
+
+func TestOneKernelsFilesCanHaveThePool(t *testing.T) {
+	t.Parallel()
+	onSmallPoolOf(t, 4<<20, []greed{{args: "many_files 8"}})
 }
 
 // Copies of a file's pages are no reason to refuse or kill.
@@ -129,12 +141,15 @@ type greed struct {
 	quota message.Start
 }
 
-func onSmallPool(t *testing.T, cases []greed) {
+func onSmallPool(t *testing.T, cases []greed) { onSmallPoolOf(t, 0, cases) }
+
+// onSmallPoolOf gives each core so much memory, unless that is 0.
+func onSmallPoolOf(t *testing.T, memory uint64, cases []greed) {
 	const kernels, share = 4, 4 << 20
 	guest := compile(t, "testdata/greed.c")
 	config := guest.config(kernels, 0)
 	for id := range config.Cores {
-		config.Cores[id].Share = share
+		config.Cores[id].Share, config.Cores[id].Memory = share, cmp.Or(memory, config.Cores[id].Memory)
 	}
 	eachSeed(t, 1, func(seed uint64) error {
 		c, copies := cases[int(seed)%len(cases)], make([]atomic.Uint32, kernels)

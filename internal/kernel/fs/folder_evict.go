@@ -140,7 +140,7 @@ func (g *gateway) noteCached(n *node.Node, dir node.Name, files int) {
 		c.added = slices.Delete(c.added, i, i+1)
 	}
 	c.added = append(c.added, cachedFiles{dir, files, n.LearntTime()})
-	for c.files > min(mostCached, capacity(n)/4) && len(c.added) > leastCached && c.added[0].time < n.LearntTime() {
+	for c.files > min(mostCached, int(n.Self().Memory/inodeOverhead/4)) && len(c.added) > leastCached && c.added[0].time < n.LearntTime() {
 		g.post(n, &eviction{dir: c.added[0].dir})
 		c.added, c.files = c.added[1:], c.files-c.added[0].files
 	}

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -297,6 +298,8 @@ type flusher struct {
 	stored bool
 	batch  []foldermsg.Change
 	bytes  int
+	// askAgainAt is set while it rests, because the journal is full and has no server.
+	askAgainAt int64
 
 	stores, send node.Ask
 }
@@ -311,7 +314,7 @@ func (r *flusher) Serve(t *node.Task) (any, error) {
 			}
 			request = r.request(n)
 		}
-		if err := r.send.Do(t, d.volume.Anchor, request); err == node.ErrWait {
+		if err := r.deliver(t, request); err != nil {
 			return nil, err
 		}
 		if r.send = (node.Ask{}); r.left.isClean() {
@@ -329,6 +332,24 @@ func (r *flusher) Serve(t *node.Task) (any, error) {
 		}
 	}
 	return nil, nil
+}
+
+// deliver returns nil once the journal has a batch, and may be given the next. Stores go on while a folder is out of reach, and are
+// as safe in the file's pages. So a full journal then gets no more, unless somebody waits for that.
+func (r *flusher) deliver(t *node.Task, request *recordFlush) error {
+	for {
+		isStuck, err := node.Do[bool](t, &r.send, r.dirty.volume.Anchor, request)
+		if err == node.ErrWait {
+			return err
+		} else if !isStuck || r.dirty.waiters.Waiting() {
+			r.askAgainAt = 0
+			return nil
+		}
+		if r.askAgainAt = cmp.Or(r.askAgainAt, t.Node.Now()+flushPeriod); t.Node.Now() < r.askAgainAt {
+			return t.WakeAt(r.askAgainAt)
+		}
+		r.askAgainAt, r.send, request = 0, node.Ask{}, &recordFlush{File: Ref{r.dirty.volume, r.file}, Recorded: true}
+	}
 }
 
 // request takes the batch. The kernel resigns with it if it is not about to write more.
@@ -499,39 +520,48 @@ func (r *flusher) findStores(t *node.Task, in *inode) error {
 // A journal is synced once it has syncFrom bytes, and flushes wait while it has mostKept.
 const syncFrom, mostKept = 8 << 20, 24 << 20
 
-// recordFlush puts a batch in the journal.
+// recordFlush puts a batch in the journal. It answers whether that is full, with no server to empty it.
 type recordFlush struct {
 	File    Ref
 	Changes []foldermsg.Change
 	// Others are the mounts, besides File's, that have a part in them.
 	Others []uint32
 	Resign resign
-
-	recorded bool
+	// Recorded asks only for the answer.
+	Recorded bool
 }
 
 func (r *recordFlush) Serve(t *node.Task) (any, error) {
 	n, g := t.Node, gatewayPart.Of(t.Node)
 	f := g.folderOf(r.File)
-	if !r.recorded {
+	if !r.Recorded {
 		if !r.record(n, g, f) {
 			return nil, g.changed.Wait(t)
 		}
-		r.recorded, r.Changes = true, nil
+		r.Recorded, r.Changes = true, nil
 		r.Resign.Install(n)
 		g.crowd.note(n, t.From)
 	}
 	if f == nil {
-		return nil, nil
+		return false, nil
 	}
 	j := &f.journal
 	if j.bytes >= syncFrom && j.syncWanted <= j.synced {
 		f.askSync(n, j.last)
 	}
-	if j.bytes >= mostKept && f.reachable() {
+	isFull := j.bytes >= mostKept
+	if isFull && f.reachable() {
 		return nil, g.changed.Wait(t)
+	} else if !isFull && (j.bytes <= foldermsg.MostData || !f.reachable()) {
+		return false, nil
 	}
-	return nil, nil
+	if err := vm.Of(n).AwaitMemory(t, foldermsg.MostData); err == node.ErrWait {
+		return nil, err
+	} else if err != nil { // the next batch must wait for the server, or for room
+		f.askSync(n, j.last)
+		return nil, t.WakeAt(n.Now() + flushPeriod)
+	}
+	return isFull, nil
 }
 
 // record reports false while the file has no path.

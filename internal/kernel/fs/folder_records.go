@@ -201,7 +201,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 	g.files.Set(name, file)
 	g.identify(name, file, stat.ID)
 
-	in := &inode{live: &liveInode{gateway: n.ID, kept: true, listed: true}}
+	in := &inode{live: &liveInode{gateway: n.ID, kept: true, listed: true}, storable: true}
 	in.HostDevice, in.Device = stat.Device, stat.Rdev
 	in.UID, in.GID, in.Number, in.Seals = cred.NoID, cred.NoID, file.number, abi.F_SEAL_SEAL
 	if stat.Mode&abi.S_IFMT == abi.S_IFDIR {

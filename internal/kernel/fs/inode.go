@@ -205,7 +205,7 @@ func (s *state) makeInode(t *node.Task, dir Ref, mode uint32, owner cred.Owner) 
 	if dir.isInShm() {
 		r.Inode.Serial |= shmBit
 	} else {
-		in.storable = v.Kind == Shared || v.Kind == Job
+		in.storable = v.Kind == Shared || v.Kind == Job || v.Kind == Live
 	}
 	if v.isNamed() {
 		in.volume, in.recordsCount = v.Number, !v.isTmpfs()

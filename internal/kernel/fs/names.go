@@ -126,6 +126,11 @@ func (r *addName) step(t *node.Task) (added, error) {
 		if part.Of(t.Node).names >= capacity(t.Node) {
 			return added{}, abi.ENOSPC
 		}
+		if !r.New { // a new file has asked for its name too
+			if err := vm.Of(t.Node).AwaitMemory(t, nameOverhead); err != nil {
+				return added{}, err
+			}
+		}
 		if err := vm.Of(t.Node).AwaitKeep(t, uint64(r.Entry.weight())*weightOnDisk); err != nil {
 			return added{}, err
 		}

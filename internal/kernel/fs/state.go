@@ -124,9 +124,7 @@ func Leftovers(n *node.Node) int {
 	return left
 }
 
-// capacity is how many inodes a kernel will be home to, and how many names. Of a large pool, one kernel's files may take most.
+// capacity is how many inodes a kernel will be home to, and how many names. In a pool they count against the allowance, which bounds them first.
 func capacity(n *node.Node) int {
-	const large = 1 << 30
-	pool := n.Self().Share * uint64(n.Kernels())
-	return int(max(n.Self().Memory, (pool-min(pool, large))/4*3) / inodeOverhead)
+	return int(max(n.Self().Memory, n.Self().Share*uint64(n.Kernels())) / inodeOverhead)
 }

@@ -54,9 +54,14 @@ func addUsage(t *node.Task, round *node.Round, isStorable bool, st *abi.Statfs) 
 }
 
 // inodeOverhead is about what a file with one name takes of the host's memory, beside its pages.
-const inodeOverhead = 2 << 10
+// nameOverhead is that of any further name.
+const inodeOverhead, nameOverhead = 2 << 10, 1 << 9
+
+// furtherNames counts those that no inode here pays for: links, and the names of other kernels' files.
+func (s *state) furtherNames() int { return max(0, s.names-(s.inodes.Len()-s.cached)) }
 
 // Overhead is about what the files that are homed here take, beside their pages, and the chip's watches, and the changes that are kept for hosts.
 func Overhead(n *node.Node) uint64 {
-	return uint64(part.Of(n).inodes.Len()*inodeOverhead + watchPart.Of(n).kept*watchCost + journalBytes(n) + nameHistoryPart.Of(n).trailBytes)
+	s := part.Of(n)
+	return uint64(s.inodes.Len()*inodeOverhead + s.furtherNames()*nameOverhead + watchPart.Of(n).kept*watchCost + journalBytes(n) + nameHistoryPart.Of(n).trailBytes)
 }

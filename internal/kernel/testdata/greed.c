@@ -184,6 +184,42 @@ static void copies(long mib) {
     close(fd), OK(unlink("/dev/shm/large"));
 }
 
+/* As a linker does, every CPU stores to its part of a file that another has made. Together the files are larger than the chip. */
+static void linker(long mib) {
+    char name[32];
+    for (long n = 0; n < 4; n++) {
+        on_cpu(0), sprintf(name, "/tmp/out%ld", n);
+        int fd = OK(open(name, O_RDWR | O_CREAT, 0600));
+        OK(ftruncate(fd, mib * MIB));
+        long *file = OK(mmap(NULL, mib * MIB, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0)), words = mib * MIB / 8;
+        for (long i = 0; i < words; i += PAGE / 8) {
+            if (i % (MIB / 8) == 0) on_cpu(1 + i * (cpus - 1) / words);
+            file[i] = n + i + 1;
+        }
+        OK(munmap(file, mib * MIB)), close(fd);
+    }
+    for (long n = 0, word; n < 4; n++) {
+        on_cpu(0), sprintf(name, "/tmp/out%ld", n);
+        int fd = OK(open(name, O_RDONLY));
+        for (long i = 0; i < mib * MIB / 8; i += PAGE / 8) CHECK_EQ(pread(fd, &word, 8, 8 * i), 8), CHECK_EQ(word, n + i + 1);
+        close(fd), OK(unlink(name));
+    }
+}
+
+/* One CPU can have so much for empty files, and names count too. */
+static void many_files(long mib) {
+    on_cpu(0), OK(mkdir(inode_name(-1), 0700));
+    long count = make_inodes();
+    CHECK(count * 2048 >= mib * MIB);
+    for (long kept = count - 1024; count > kept;) OK(unlink(inode_name(--count)));
+    char first[48];
+    strcpy(first, inode_name(0));
+    long room = count + 8 * 1024;
+    while (count < room && link(first, inode_name(count)) == 0) count++;
+    CHECK(count < room && errno == ENOSPC);
+    remove_inodes(0, count);
+}
+
 /* Writes a file and leaves it alone. For each line of input it checks the file, and changes it, by a mapping or by calls. */
 static void leave_alone(long mib) {
     on_cpu(0);
@@ -506,7 +542,7 @@ int main(int argc, char **argv) {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
-        W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse), W(tracees),
+        W(linker), W(many_files), W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse), W(tracees),
         W(move_in), W(steady), W(newcomers), W(grow_meanwhile), W(draw_in), W(draw_back), W(sent_in), W(move_to_copies), W(grow_on_less), W(grow_afterwards),
     };
     find_cpus();

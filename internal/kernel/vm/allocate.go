@@ -81,7 +81,7 @@ func (o *Object) gatherWithRoom(t *node.Task, s span) error {
 	if lacking > 0 {
 		await := o.memory.AwaitRoom
 		if o.hasAllOf(s) { // to write over what is stored is a rewrite
-			await = o.memory.awaitMemory
+			await = o.memory.AwaitMemory
 		}
 		if err := await(t, lacking*PageSize); err != nil {
 			return err

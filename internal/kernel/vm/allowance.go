@@ -131,10 +131,11 @@ func (m *Memory) AwaitRoom(t *node.Task, bytes uint64) error {
 	if err := m.awaitDisk(t, bytes); err != nil {
 		return err
 	}
-	return m.awaitMemory(t, bytes)
+	return m.AwaitMemory(t, bytes)
 }
 
-func (m *Memory) awaitMemory(t *node.Task, bytes uint64) error {
+// AwaitMemory is AwaitRoom for what a full disk must not stop.
+func (m *Memory) AwaitMemory(t *node.Task, bytes uint64) error {
 	switch a := &m.allowance; {
 	case m.hasRoomForFiles(bytes):
 		return nil

@@ -174,10 +174,11 @@ func (cool) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
+// A thread that has faulted must get to use its pages. Mapped files keep a few, and a program has a moment to run.
+const leastMapped, programGrace = 256, node.Second
+
 // StoreFiles is for a pool that is dry. It frees about so many bytes if it can, and reports whether it has freed any.
 func (m *Memory) StoreFiles(bytes uint64) bool {
-	// A thread that has faulted must get to use its pages. Mapped files keep a few, and a program has a moment to run.
-	const leastMapped, programGrace = 256, node.Second
 	c, freed := &m.cooling, 0
 	mayTakeMapped := func() bool { return c.mapped.frames > leastMapped && m.node.Now() >= c.programThawedAt+programGrace }
 	if m.DiskIsFull() {

@@ -87,17 +87,22 @@ func (o *Object) abode() abode { return abode{o.id.home, o.id.isFile()} }
 // sendHome returns how many pages it has sent.
 func (m *Memory) sendHome(to abode, most uint64) (sent uint64) {
 	for _, o := range m.objects() {
-		if o.abode() != to {
-			continue
+		if o.abode() == to {
+			sent += o.surrenderDrawn(most - sent)
 		}
-		for index, p := range o.drawn() {
-			if sent == most {
-				return sent
-			}
-			o.surrender(index, p)
-			p.set(pageLost) // a thread that keeps coming back for them is better off at their home
-			sent++
+	}
+	return sent
+}
+
+// surrenderDrawn is sendHome for one object.
+func (o *Object) surrenderDrawn(most uint64) (sent uint64) {
+	for index, p := range o.drawn() {
+		if sent == most {
+			break
 		}
+		o.surrender(index, p)
+		p.set(pageLost) // a thread that keeps coming back for them is better off at their home
+		sent++
 	}
 	return sent
 }

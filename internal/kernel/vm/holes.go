@@ -48,22 +48,33 @@ func (o *Object) NextHoleBefore(offset, end int64) int64 {
 	return min(max(int64(next<<pageShift), offset), end)
 }
 
-// NextTouched returns the first run of at most so many bytes, from an offset on, that are in pages which some kernel has.
+// NextTouched returns the first run of at most so many bytes, from an offset on, that are in pages which some kernel has, or which are stored.
 // It begins where a page does, and is empty if there is none.
 func (o *Object) NextTouched(offset, most int64) (start, end int64) {
-	for index, p := range o.pages.each(span{RoundUp(uint64(offset)) >> pageShift, everything.End}) {
-		at := int64(index << pageShift)
-		if p.frame == nil && p.line == nil {
-			continue
-		} else if start == end {
-			start = at
-		} else if at != end || end-start >= most {
+	rest := span{RoundUp(uint64(offset)) >> pageShift, everything.End}
+	if i := o.extents.search(rest.First); i < len(o.extents) {
+		rest.End = max(rest.First, o.extents[i].First)
+	}
+	first := rest.End
+	for index, p := range o.pages.each(rest) {
+		if p.isTouched() {
+			first = index
 			break
 		}
-		end = at + PageSize
+	}
+	if first == everything.End {
+		return 0, 0
+	}
+	start = int64(first << pageShift)
+	for end = start; end-start < most; end += PageSize {
+		if p := o.pages.get(uint64(end) >> pageShift); !p.isTouched() && !o.extents.has(uint64(end)>>pageShift) {
+			break
+		}
 	}
 	return start, min(end, o.size)
 }
+
+func (p *page) isTouched() bool { return p.frame != nil || p.line != nil }
 
 // filled reports, at the home, that a page has a frame, or an owner elsewhere that may have given it one.
 func (p *page) filled() bool { return p.frame != nil || p.line != nil && p.mode == absent }

@@ -66,7 +66,7 @@ type bindPages struct {
 
 func (r bindPages) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
-	if err := m.awaitMemory(t, 2*mappingCost); err == node.ErrWait {
+	if err := m.AwaitMemory(t, 2*mappingCost); err == node.ErrWait {
 		return nil, err
 	} else if err != nil {
 		return nil, abi.ENOMEM

@@ -1,0 +1,13 @@
+# xa5: files were refused while most of the memory was free
+
+**Showed** One process got `ENOSPC` at 157,283 files, with 307 of 1,230 MiB in use and no reason given.
+
+**Found by** a model that tested one host at its limits at c3ad71be.
+
+**Cause** A kernel had a bound of its own on inodes and names, a quarter of a small pool, though inodes count against its allowance too.
+
+**Fix** That bound is now the whole chip's memory, so the allowance comes first, and its refusal is explained. Names that no inode pays for, such as links, count 512 bytes each and ask for room. They had only that bound.
+
+**Test** `TestOneKernelsFilesCanHaveThePool`.
+
+**Cost** The names of a directory that is spread over kernels count 512 bytes more each.
