@@ -29,6 +29,21 @@ func TestThreadsOfOneCPUNeedNoFence(t *testing.T) {
 	}
 }
 
+func TestASeededJobGoesOnWhileAnInitWaitsForIt(t *testing.T) {
+	t.Parallel()
+	s := begin(t, rookery(t).Command(within(t, 1), "run", "--chaos", "1", compile(t, crossCompiler, "testdata/lastreaping.c")))
+	expect(t, "the output", s.ends(0), "reaped 2\n")
+	expect(t, "the notes", s.stderr.String(), "")
+}
+
+func TestATracerWaitsByIDForATraceeThatHasEnded(t *testing.T) {
+	t.Parallel()
+	program, chip := compile(t, crossCompiler, "testdata/latetracer.c"), upWith(t, rookery(t), "--kernels", "3")
+	for _, how := range [][]string{{program}, {program, "unshared"}, {"--chaos", "1", program}} {
+		expect(t, strings.Join(how, " "), run(t, on(t, chip, "exec", how...)), "told\n")
+	}
+}
+
 func TestOneSeedGivesOneRun(t *testing.T) {
 	t.Parallel()
 	program, chip := compile(t, crossCompiler, seededSource), upWith(t, rookery(t), "--kernels", "3")
@@ -128,6 +143,22 @@ func TestLikeCommandsWithOneSeedHaveNamesOfTheirOwn(t *testing.T) {
 		$Q -chaos $$ $P/static system "$meet" 2>&1 >again | grep -c 'a like command'; grep -h / out1 out2 | grep -cxf again
 		for i in 1 2; do $Q -chaos $$ $P/static system "mktemp -u; : $i"; done | sort -u | grep -c /`
 	expect(t, "what it printed", emulate(t, up(t, 3), "rookery-riscv64", script), "4\n1\n0\n1\n2\n")
+}
+
+func TestDetachedJobsWithOneSeedShareNoPID(t *testing.T) {
+	t.Parallel()
+	chip, pids := up(t, 3), map[string]bool{}
+	names := []string{"first", "second", "third"}
+	for _, name := range names {
+		run(t, on(t, chip, "exec", "--detach", "--name", name, "--chaos", "5", "sh", "-c", "echo $$; until [ -e /tmp/go ]; do sleep 0.1; done"))
+	}
+	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+	for _, name := range names {
+		pids[begin(t, on(t, chip, "attach", name)).ends(0)] = true
+	}
+	if len(pids) != len(names) {
+		t.Errorf("their pids are %v", pids)
+	}
 }
 
 func TestASeedFixesTheTimesOfTheHostsDirectoriesAndItsRoom(t *testing.T) {
