@@ -65,6 +65,7 @@ func (h *smallHost) AtHome() (held, most int64) { return h.held + h.others, h.me
 func (h *smallHost) Hold(_ int, bytes int64) { h.held = bytes }
 func (h *smallHost) Fits() bool              { return h.held+h.others+h.strangers <= h.memory }
 func (h *smallHost) Bursts() bool            { return false }
+func (h *smallHost) Overbooked() bool        { return false }
 func (h *smallHost) Spills() bool            { return false }
 func (h *smallHost) Interval(int64) int64    { return second }
 

@@ -19,7 +19,7 @@ type Wait struct {
 	Disk bool `json:"disk,omitempty"`
 	// Log says that its mail is held back because its host has no memory for a longer log.
 	Log bool `json:"log,omitempty"`
-	// Pool says that some of its guests wait for memory that a fault has taken from its pool. Its other work goes on.
+	// Pool says that some of its guests wait to grow, since its host has neither memory nor disk for more. Its other work goes on.
 	Pool bool `json:"pool,omitempty"`
 	// Queued are the jobs that it keeps waiting.
 	Queued machine.Queued `json:"queued,omitzero"`
