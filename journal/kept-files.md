@@ -22,6 +22,3 @@ It has a keeper for each folder, which listens beside the ledger as that of [the
 - **The look for a file's users,** which would find the keeper in `/proc`, and passes over it.
 
 The process is named after the ledgers' folder. It was first named after the state folder, by which scripts find and await a host's processes.
-
-## The cost
-KEEPCOST

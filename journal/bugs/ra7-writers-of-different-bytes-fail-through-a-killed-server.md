@@ -10,6 +10,6 @@
 
 **Tests** `TestALargeViewOutlastsItsServer`, `TestOneVersionOfTheHostsIsKeptOnce`.
 
-**Cost** RA7COST
+**Cost** Writes in place go to the ledger too, until a view has 64 MiB.
 
 **What is left** A server that dies between its record of a write and the write: see [cf2](cf2-a-new-server-has-no-view.md).

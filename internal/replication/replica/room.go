@@ -72,6 +72,8 @@ const (
 	// Writes wait for roomGrace before they are refused, so that idle kernels can drop what they need not keep. For provisional
 	// claims they wait up to roomPatience.
 	roomGrace, roomPatience = roomWatch + second/2, 60 * second
+	// longestRest is how long one window's mail may hold back the next.
+	longestRest = 20 * second
 )
 
 // tight reports that logs should be kept short, at a cost in speed.
@@ -82,7 +84,8 @@ type room struct {
 	n      *Node
 	host   Room // or nil
 	kernel int
-	seats  int64
+	// The group has so many seats, and here of them are on this disk.
+	seats, here int64
 
 	// At readAt the seat had this need, and had claimed it unless it was slight. The host had free, and others if they were looked at.
 	readAt, free int64
@@ -101,10 +104,14 @@ type room struct {
 }
 
 func newRoom(g *group) room {
-	return room{n: g.n, host: g.n.cfg.Room, kernel: g.kernel, seats: int64(g.size())}
+	r := room{n: g.n, host: g.n.cfg.Room, kernel: g.kernel}
+	r.countSeats(g)
+	return r
 }
 
-// update takes a leader's need.
+func (r *room) countSeats(g *group) { r.seats, r.here = int64(g.size()), g.seatsHere() }
+
+// update takes a seat's need.
 func (r *room) update(need Claim, watching bool) {
 	if r.watching = watching; r.stale(need) {
 		r.read(need)
@@ -193,12 +200,22 @@ type reservation struct {
 	lastResort bool
 	// overdue says that none has fitted for a while, and that waiting will not help.
 	overdue bool
+	// pledged says that the seats on other hosts answer for their own disks: see pledge.go.
+	pledged bool
+}
+
+// copies is how many seats' room for a checkpoint must be found on this disk.
+func (r *room) copies(o reservation) int64 {
+	if o.pledged {
+		return r.here
+	}
+	return r.seats
 }
 
 // admits reports whether there is room for o on every seat, beside these claims. Seats that begin a new chain take turns
 // if they must, and each drops its old one before the next begins.
 func (r *room) admits(o reservation, others Claim) bool {
-	logs, left := r.n.cfg.LogSpace, r.free-others.Writing-r.seats*o.growth
+	logs, left := r.n.cfg.LogSpace, r.free-others.Writing-r.copies(o)*o.growth
 	// Whatever grows leaves the spare copy alone, or a seat with an old chain could never take the new one.
 	afterwards := left - others.Owed - max(o.live, others.Spare)
 	switch {
@@ -233,23 +250,9 @@ func (r *room) exhausted() bool { return r.free < r.n.cfg.LogSpace/8 }
 
 // timeFor is how long it should take to log so much. All the kernels together then need seconds to take half of Config.LogSpace, and minutes for the rest.
 func (r *room) timeFor(bytes int64) int64 {
-	const toFill, lastPart, longest = 4 * second, 32, 20 * second
+	const toFill, lastPart = 4 * second, 32
 	left := max(r.forLogs()-r.n.cfg.LogSpace/2, r.free/lastPart, 1)
-	return int64(min(float64(longest), float64(toFill)*float64(bytes*r.seats*int64(r.n.cfg.Layout.Kernels))/float64(left)))
-}
-
-// reserve claims what a backup is about to pull, and reports whether it fits. Its leader has provided for it, if that is on this host.
-func (r *room) reserve(bytes, since int64) bool {
-	r.read(Claim{Writing: bytes})
-	least := r.leastFree(r.n.now > since+roomWatch/2)
-	if r.others.Writing > 0 && r.n.now < since+roomGrace { // that will soon be over, and the logs grow meanwhile
-		least = r.n.cfg.LogSpace / 2
-	}
-	if !r.claimed || bytes+r.others.Writing <= r.free-least {
-		return true
-	}
-	r.read(Claim{Wanted: bytes})
-	return false
+	return int64(min(float64(longestRest), float64(toFill)*float64(bytes*r.seats*int64(r.n.cfg.Layout.Kernels))/float64(left)))
 }
 
 // RetryAt is when to ask again for what has been refused. Those who were refused together must not come back together.

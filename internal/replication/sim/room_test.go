@@ -325,3 +325,104 @@ func TestAnOverdueCheckpointTakesTheLastRoom(t *testing.T) {
 		c.copySavedHeap(5*mib, 5*time.Millisecond)
 	}
 }
+
+// The leader cannot save its heap, and so makes no offer. Its own disk has room for a far longer log than the others.
+func TestALogThatCannotBeCutFillsNoOtherDisk(t *testing.T) {
+	t.Parallel()
+	for small, want := range map[int]machine.Disk{1: machine.DiskHasRoom, 2: machine.DiskIsOverrun} {
+		c := beginCramped(t, sim.Options{Capacity: 64 * mib, Hosts: 3})
+		for host := range small {
+			c.Occupy(1+host, 42*mib)
+		}
+		c.grow(40*mib, 0)
+		for i := 0; i < 12*32 && c.disk < machine.DiskIsOverrun; i++ {
+			c.stream(0, 32<<10)
+		}
+		c.must(c.RunFor(5 * time.Second))
+		if c.disk != want {
+			t.Errorf("with %d small disks the machine was told %d", small, c.disk)
+		}
+		for _, id := range c.Layout().Seats(0) {
+			if use := c.DiskUse(id); c.Layout().HostOf(id) == 1 && use > 9*mib {
+				t.Errorf("with %d small disks a backup has taken %d bytes", small, use)
+			}
+		}
+		c.call(c.clients[0], toy.Job{})
+		c.unharmed()
+	}
+}
+
+// Each restart writes the log again, and each seat then fetches it anew beside its old one.
+func TestCrampedBackupsStartAgain(t *testing.T) {
+	t.Parallel()
+	c := beginCramped(t, sim.Options{Capacity: 64 * mib, Hosts: 3})
+	c.Occupy(1, 36*mib)
+	c.Occupy(2, 36*mib)
+	c.grow(40*mib, 0)
+	for i := 0; c.disk < machine.DiskIsOverrun; i++ {
+		if c.stream(0, 32<<10); i > 10*32 {
+			t.Fatal("the machine is not told to shrink")
+		}
+	}
+	for _, id := range c.Layout().Seats(0)[1:] {
+		c.Kill(id)
+	}
+	for _, id := range c.Layout().Seats(0)[1:] {
+		c.Restart(id)
+	}
+	c.call(c.clients[0], toy.Job{})
+	c.unharmed()
+}
+
+// A backup that took such windows one at a time, each after its due rest, would keep the word from the machine for a minute.
+func TestLargeWindowsDoNotHoldUpTheWordToShrink(t *testing.T) {
+	t.Parallel()
+	c := beginCramped(t, sim.Options{Capacity: 64 * mib, Hosts: 3})
+	c.Occupy(1, 42*mib)
+	c.Occupy(2, 42*mib)
+	c.grow(40*mib, 0)
+	for range 32 {
+		c.clients[0].Send(toy.Job{Pages: 1, Cargo: make([]byte, mib/2)}.Encode())
+	}
+	if c.must(c.RunFor(10 * time.Second)); c.disk != machine.DiskIsOverrun {
+		t.Errorf("the machine was told %d of the disk", c.disk)
+	}
+}
+
+// Each disk has room for the heap and its spare copy, and none for a copy for every seat.
+func TestAHeapNeedsRoomOnlyForTheSeatsOfEachDisk(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(4) {
+		c := beginCramped(t, sim.Options{Seed: seed, Capacity: 48 * mib, Hosts: 3 + 2*int(seed%2), Failures: 1 + int(seed%2), Lossy: seed%4 > 1})
+		c.grow(14*mib, 0)
+		c.must(c.RunFor(2 * time.Second))
+		for _, id := range c.Layout().Seats(0) {
+			if use := c.DiskUse(id); use < 14*mib {
+				t.Errorf("seed %d: instance %d has only %d bytes", seed, id, use)
+			}
+		}
+		c.Kill(0) // a new leader begins a new chain
+		c.Restart(0)
+		c.stream(0, 12*mib)
+		if c.unharmed(); c.disk != machine.DiskHasRoom {
+			t.Errorf("seed %d: the machine was told %d of the disk", seed, c.disk)
+		}
+	}
+}
+
+// Every disk is to have a copy of each, and has room for those of one.
+func TestHeapsOfSeveralHostsDoNotAllTakeTheSameRoom(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(4) {
+		c := beginCramped(t, sim.Options{Seed: seed, Capacity: 48 * mib, Hosts: 3, Lossy: seed%4 > 1})
+		c.grow(14*mib, 0, 1, 2)
+		c.must(c.RunFor(5 * time.Second))
+		saved := 0
+		for kernel := range 3 {
+			saved += c.DiskUse(kernel) / (14 * mib)
+		}
+		if c.unharmed(); saved != 1 || c.takeovers() != 0 || c.disk != machine.DiskHasRoom {
+			t.Errorf("seed %d: %d are saved after %d take-overs, and the machines were told %d", seed, saved, c.takeovers(), c.disk)
+		}
+	}
+}
