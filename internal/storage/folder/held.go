@@ -2,7 +2,6 @@ package folder
 
 import (
 	"context"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -22,10 +21,13 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 			return err
 		}
 	}
+	atOnce := false
 	for _, handle := range m.Closed {
-		if held := s.handles.open[handle]; held != nil && !held.regular {
+		held := s.handles.open[handle]
+		if held != nil && !held.regular {
 			s.keepFoothold(held.fd, ".")
 		}
+		atOnce = atOnce || held != nil && s.mustCloseAtOnce(held)
 		s.handles.release(handle)
 	}
 	s.follow(m)
@@ -62,6 +64,11 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		if _, diverted := s.ledger.diverted[target.Handle]; err != nil && !diverted { // the chip's version of that is not in the folder
 			answer.Unheld = append(answer.Unheld, foldermsg.Unheld{File: target.Handle, Errno: errnoOf(err)})
 		}
+	}
+	if err := s.tellKeeper(ctx); err != nil {
+		return err
+	} else if atOnce {
+		s.settleKeeper()
 	}
 	if looks != nil {
 		if err := s.report(ctx, looks); err != nil {
@@ -132,8 +139,9 @@ func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) error {
 		writer.close()
 		return unix.ENFILE
 	}
-	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped, immutable: f.immutable, writer: writer}
+	h.open[handle] = &heldFile{fd: fd, id: f.id, found: f.status, regular: f.isRegular(), mapped: mapped, immutable: f.immutable, writer: writer}
 	h.countMapped(h.open[handle], 1)
+	h.noteChanged(handle)
 	return nil
 }
 
@@ -147,6 +155,13 @@ func (h *handles) release(handle foldermsg.Handle) {
 	delete(h.open, handle)
 	delete(h.mayPart, handle)
 	h.countMapped(f, -1)
+	h.noteChanged(handle)
+}
+
+func (h *handles) noteChanged(handle foldermsg.Handle) {
+	if h.changed != nil {
+		h.changed[handle] = true
+	}
 }
 
 func (h *handles) countMapped(f *heldFile, more int) {
@@ -198,10 +213,21 @@ func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
 
 // presentPath is where Linux says that an open file is now, or "" if that is not in the folder.
 func (s *server) presentPath(f file) (string, event) {
-	top, errTop := os.Readlink(pathOf(s.top.fd))
-	whole, errFile := os.Readlink(pathOf(f.fd))
-	path, errRel := filepath.Rel(top, whole)
-	if errTop != nil || errFile != nil || errRel != nil || !filepath.IsLocal(path) {
+	for whole := shownPath(f); ; {
+		path, at := s.confirmPath(f, whole)
+		before := whole
+		if path != "" {
+			return path, at
+		} else if whole = shownPath(f); whole == before { // or else it has moved meanwhile
+			return "", event{}
+		}
+	}
+}
+
+func (s *server) confirmPath(f file, whole string) (string, event) {
+	top := shownPath(s.top)
+	path, err := filepath.Rel(top, whole)
+	if top == "" || err != nil || !filepath.IsLocal(path) {
 		return "", event{}
 	}
 	p, err := s.locate(path)
