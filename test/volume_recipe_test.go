@@ -21,3 +21,15 @@ func TestTheRecipeMakesAVolumesSourcesThoseOfTheFolder(t *testing.T) {
 		"mode:first\nolder:other\nout/product:made\nsame:first\nwas-dir:other\nwas-file/a:other\nout/\nwas-file/\nmode\n")
 	expect(t, "what make takes for new", inVolume("find * -type f -newer out/product | sort"), "mode\nolder\nwas-dir\nwas-file/a\n")
 }
+
+func TestTheRecipeTellsFilesOfOneInstantApart(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	dir := folderWith(t, `mkdir board new; mkfifo fifo
+		until echo old >board/f; echo new >new/f; [ "$(stat -c %y%z board/f)" = "$(stat -c %y%z new/f)" ]; do rm board/f new/f; done`)
+	for _, want := range []string{"old\n", "new\n"} {
+		run(t, on(t, chip, "exec", "--volume", "ws:/work", "--mount", dir+":/src:ro", "--cwd", "/src", "--", "bash", "-o", "pipefail", "-c", copyOfTheRecipe(t)))
+		expect(t, "the source", run(t, on(t, chip, "exec", "--volume", "ws:/work", "sh", "-c", "test -p /work/fifo && cat /work/board/f")), want)
+		onHost(t, dir, "mv board old; mv new board; mv old new")
+	}
+}

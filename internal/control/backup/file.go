@@ -89,7 +89,7 @@ func (e *Exporter) exportByDraft(ctx context.Context, path string, replaces bool
 		os.Remove(draft.Name())
 		return path, nil, err
 	}
-	return path, changed, hostfile.SyncDir(filepath.Dir(path))
+	return path, changed, hostfile.SyncName(path)
 }
 
 // ExportTo is Export to an open file. If that is on a disk, it returns when the archive is.

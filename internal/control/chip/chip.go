@@ -22,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"time"
 
@@ -152,7 +151,7 @@ func (c *Chip) create() error {
 		}
 	}
 	return errors.Join(c.Store.Sync(), c.ClaimStore(c.NotedTrees()...), hostfile.Write(c.Path(statedir.DescriptionCopy), text), hostfile.Write(c.Path("chip.json"), text),
-		hostfile.SyncDir(filepath.Dir(c.State)))
+		hostfile.SyncName(c.State))
 }
 
 // CheckUsable fails unless this program can give the chip work.

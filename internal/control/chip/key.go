@@ -24,7 +24,7 @@ func LoadKey(path string) ([]byte, error) {
 			err = os.Link(draft.Name(), path)
 		}
 		if err == nil || errors.Is(err, os.ErrExist) {
-			err = hostfile.SyncDir(filepath.Dir(path))
+			err = hostfile.SyncName(path)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("making the chip's key: %w", err)

@@ -107,7 +107,7 @@ func CopyOut(ctx context.Context, c *chip.Chip, others []string, into string) (r
 		r.Troubles = append(r.Troubles, fmt.Sprintf("host %s went out of reach, and its store may have files that are named as lost: run this again", c.HostName(host)))
 	}
 	r.LacksRoom = slices.ContainsFunc(r.Jobs, func(j Job) bool { return j.lacksRoom })
-	return r, errors.Join(hostfile.SyncDir(into), hostfile.SyncDir(filepath.Dir(into)))
+	return r, errors.Join(hostfile.SyncDir(into), hostfile.SyncName(into))
 }
 
 // CheckFolder fails unless Run could write to it.

@@ -43,7 +43,7 @@ func WriteWith(path string, mode os.FileMode, fill func(*os.File) error) error {
 		os.Remove(f.Name())
 		return err
 	}
-	return SyncDir(filepath.Dir(path))
+	return SyncName(path)
 }
 
 // SyncDir returns when the names in a directory are on the disk.
@@ -53,6 +53,19 @@ func SyncDir(path string) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// SyncName returns when a name is on the disk. Its directory may be one that cannot be listed, as /home often is.
+func SyncName(path string) error {
+	err := SyncDir(filepath.Dir(path))
+	if !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(f.Fd())), f.Close())
 }
 
 // SameContents reports whether two files can both be read, and have the same bytes. It compares checksums.

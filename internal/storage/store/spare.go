@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -174,7 +173,7 @@ func (p Spare) syncFolders() error {
 	if synced, _ := syncedSpares.Load(p); settled && synced == stampOf(&st) {
 		return nil
 	}
-	err := errors.Join(hostfile.SyncDir(string(p)), hostfile.SyncDir(filepath.Dir(string(p))))
+	err := errors.Join(hostfile.SyncDir(string(p)), hostfile.SyncName(string(p)))
 	if err == nil && settled {
 		syncedSpares.Store(p, stampOf(&st))
 	}

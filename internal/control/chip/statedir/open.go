@@ -216,7 +216,7 @@ func (d *Dir) SyncFolder() error {
 		}
 		return err
 	})
-	if err = errors.Join(err, hostfile.SyncDir(filepath.Dir(d.State))); err != nil {
+	if err = errors.Join(err, hostfile.SyncName(d.State)); err != nil {
 		return fmt.Errorf("the chip has stopped, but may not outlive a reboot until `rookery down` has succeeded: %w", err)
 	}
 	return nil
@@ -229,7 +229,7 @@ func (d *Dir) SyncDescription() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close(), hostfile.SyncDir(d.State), hostfile.SyncDir(filepath.Dir(d.State)))
+	return errors.Join(f.Sync(), f.Close(), hostfile.SyncDir(d.State), hostfile.SyncName(d.State))
 }
 
 // ErrAnotherChip is in the error of CheckSame.
