@@ -28,7 +28,8 @@ An append that was made can still have gone with the power and been repeated by 
 
 **Its tests.** `TestACarriedAppendThatMayBeMissingFailsItsJob`, `TestALedgerFromBeforeARebootShowsWhoseAnAppendIs` and `TestAReplayFailsForALostAppendThatTheHostHasRepeated`. `TestAReplayFailsForEqualBytesThatMayBeTheHosts` wants a problem wherever the test that it replaces wanted a note.
 
-**Its cost.** A sound job gets 125 in a copy that has kept no times, or if the host has only touched its log between a loss of power and the replay.
+**Its cost.** A log that the host appends to as well cannot have the job's time, so its sync first syncs the ledger: one more `fsync`. If the host's own sync takes a job's append to the disk in the instant before the power fails, the job gets a needless 125.
+A sound job gets 125 in a copy that has kept no times, or if the host has only touched its log between a loss of power and the replay.
 
 **Not chosen.** To have `upgrade` wait for absent folders, as `export` does. The manual promises that it carries their changes, and the replay would stay for reboots and old archives.
 

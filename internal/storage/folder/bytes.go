@@ -314,6 +314,8 @@ func (a *attempt) write(p place, f file, known bool) error {
 		if err != nil {
 			return err
 		}
+	} else if a.Op == foldermsg.Append && a.ledger.log != nil {
+		a.dirty.evidence = a.ledger.stem + ".log"
 	}
 	known = known && now.size() == size
 	a.noteWritten(f.status, now, known)

@@ -14,6 +14,7 @@ import (
 
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/parallel"
+	"rookery/internal/storage/hostfile"
 )
 
 // Linux tells of a failed write-back once, to the descriptors that were open then. Afterwards the pages count as clean, and a sync
@@ -32,6 +33,8 @@ type dirtySet struct {
 	failure error
 	// newest is the latest time, by this machine's clock, that the chip's clock has given to any.
 	newest int64
+	// evidence is the path of the ledger's log, if only that can show after a loss of power that some append was the job's. It goes first.
+	evidence string
 }
 
 func newDirtySet() *dirtySet {
@@ -170,6 +173,11 @@ func (d *dirtySet) close() {
 
 func (d *dirtySet) sync() error {
 	defer d.close()
+	if d.evidence != "" {
+		if log, err := os.Open(d.evidence); err == nil {
+			_ = hostfile.SyncAndClose([]*os.File{log}) // or else a replay is left in doubt, and says so
+		}
+	}
 	for _, f := range d.systems {
 		if err := retry(func() error { return unix.Syncfs(int(f.Fd())) }); err != nil {
 			return syncError("the file system of ", f, err)
