@@ -109,3 +109,12 @@ Every shell loop would pay that, to end a failure that needs a hidden reader at 
 
 It was tried again after 09feb632, with `pace.hurries` always false, on two cores of a host with a load of 130. The reproducer then showed nothing. That fault test had not ended after its five minutes, and a fault test's workload may not be changed.
 Claiming a block of a file ahead does not help either: the rest goes back before each output, and cannot once a hidden reader has read on.
+
+**A third try,** at 5e4a6f51, on three cores that nothing else used. The reproducer again showed nothing, and [va16's](../test/open/va16-attach-with-the-file-opened-anew) still showed its bug. The fault test failed at its five minutes, having used 18 s of CPU.
+So the guess that only a crowded host had failed it was wrong. A claim is an output, which waits for the logs' sync: a shell's `read` of 10,000 bytes took 12.1 s with `power`, and 3.5 s with `crash`. The test's line has 307,200.
+
+| a way to make it fast enough | verdict, by reading |
+|---|---|
+| Send a claim before its commit | Still 0.35 ms a byte. And a kernel that is rolled back may never read what the host has given up |
+| Claim to the end of the line for a job that reads by bytes | `dd bs=1` and `read -n` would take bytes from the next command, with no rival at all |
+| Run the thread ahead on a copy, until its next other call, and claim what that reads | Exact, and the one left to try. It needs a second interpreter's memory and the input at the thread's kernel. A loop that prints each line would still pay a round trip a line, and a reader of 4 KiB one for each read |

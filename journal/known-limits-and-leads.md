@@ -295,3 +295,7 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N85 | A revoked key works again after a restore | Not tried. With every store put back or new, nothing that is left knows of the revocation |
 | sa9 | The host appends inside one write of over 16 MiB | The status is now 125. The parts are not gathered ([sa9](bugs/sa9-hosts-append-lands-inside-a-jobs-record.md)) |
 | of8 | On overlayfs with no inotify, a reader misses writes | Fixed ([of8](bugs/of8-on-overlayfs-a-reader-missed-writes.md)) |
+| N37 | A hidden reader of stdin gets the job's bytes (125) | Tried and failed: the exact fix costs 1.2 ms a read, and fails a fault test even on idle cores ([the figures](another-reader-of-stdin.md#why-a-hidden-reader-stays-a-known-issue)). It does not end va16 |
+| N34 | A replay overwrites an unseen program's zeros, with status 0 | Tried and failed: 125 there fails plain losses of power ([s12](bugs/s12-replay-undoes-the-hosts-edit.md)) |
+| N55 | A lease fails the host's non-blocking `open` | Tried and failed: to assume a writer breaks merging and caching ([aq7](bugs/aq7-hosts-nonblocking-open-fails.md)) |
+| N35 | A set clock moves a folder's times | Not tried: a refusal would only put the same answer off ([bd2](bugs/bd2-fault-moves-times-under-make.md)) |

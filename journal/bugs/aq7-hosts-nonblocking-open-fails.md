@@ -34,3 +34,5 @@ It has [a reproducer](../../test/open/aq7-a-lease-fails-the-hosts-open), which r
 Such a store moves no time and makes no event, and `/proc` need not show the program. Without fanotify, the calls that read Linux's count of writers are a lease, `execve` and fs-verity, and each refuses a writer meanwhile.
 So until it takes a lease, the server sees the same in all three. With one, A fails. With none, it gives B and C one answer, and after the loss of power the disk cannot tell them apart ([s12](s12-replay-undoes-the-hosts-edit.md)): either bytes are lost in silence, or a fault costs a sound job its status.
 The lease before a removal is the same with a reader in B and a killed server, and there fanotify does not help. The host's program gets an error that it asked to be given, and that any program with a lease can cause.
+
+**Tried again, and undone.** To take no lease, and assume a writer. With fanotify refused, nine tests of the server had failed when the run ended. Among them were plain conflicts and the merging of writes to different bytes, and no file could be retained. Every job in a container would pay that.

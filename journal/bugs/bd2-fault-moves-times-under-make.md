@@ -72,3 +72,5 @@ A rise of over 15 hours would make them equal, so it moves all times, as before.
   The file, the clocks and the chip are the same, and `find -newer` has opposite answers.
 - *A fall.* Let an edit e come before a product p. Then the clock is set back, and a product q comes before an edit f. On Linux q < f < e < p. The chip's own clock has p < q, so no times for e and f give those answers, and the order in which they happened would turn the host's f < e round.
   That does not cover files which are older than the step is long. They could keep their times. They are moved, which errs towards a build if they are sources.
+
+**To refuse the job** that would get the note was weighed, and not built. The times stay moved, so the same command would give the same answer a moment later. To refuse until the doubtful files are touched would shut a laptop out after each step of its clock.

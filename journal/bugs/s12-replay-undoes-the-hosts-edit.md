@@ -23,3 +23,5 @@ The status stays the job's, since a plain loss of power leaves the same state. A
 **Tests** `TestAReplayKeepsACutOfWhatTheJobHadAdded`, `TestAReplayOfTheJobsOwnWorkNamesOnlyWhatItMends`, which replaces a test that asked for silence in these very states, and `TestAReplayKeepsTheHostsLaterMode`.
 
 **Cost** After a loss of power the command has a note for each file that lacked bytes, and the server reads those files twice. One with zeros in their place is copied to `$TMPDIR`, and the replay fails until there is room for that.
+
+**Tried and undone** To end with 125 wherever such a copy is named. Plain losses of power then failed their jobs: three of the four cases of `TestBytesThatARebootHasLostAreWrittenAgain`, and many seeds of `TestRandomChangesAreMadeOnceThroughAReboot`. The host's version is kept either way.
