@@ -35,11 +35,12 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 				"its own instance is cut off, or has come from a lost host to one with no disk for it: give that room in /var/tmp, or add a host")
 	case w.Disk:
 		return "room to be saved, on the disk of its state folder, which other programs have filled"
+	case w.Log:
+		return "room on the disk to be saved, or memory for its log, which the kernels of other hosts have taken: it takes its input slowly"
 	case len(w.Kernels) > 0:
 		return "an answer from kernels " + spans(w.Kernels)
 	case w.Pool:
-		return "memory for a guest, which a host that stands in for another cannot give until that is back or has been removed: " +
-			describeSeats(c.All(), all, "some kernels are away from their hosts")
+		return "memory for a guest, since its host holds more than fits its --host-memory and has no disk for the rest: give it room in /var/tmp, or end a job"
 	}
 	return ""
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"rookery/internal/machine"
 	"rookery/internal/replication/wal"
@@ -14,6 +15,7 @@ import (
 //
 // The kernel's own instance does not wait, so that there is an end to this: when it is back, or has been given another host. What
 // does not fit then is for the machine to put on the disk. Only one that a lost host has left to a host with no such disk waits too.
+// Any other is told that there is none, and has its processes wait to grow.
 
 // Memory is what the machines of a host hold of it.
 type Memory interface {
@@ -23,10 +25,15 @@ type Memory interface {
 	Fits() bool
 	// Bursts reports that the host's processes have too much with all that, and that no disk can take any of it.
 	Bursts() bool
-	// Spills reports that they have too much, and that a machine of this instance would put some on a disk if it were trimmed.
+	// Overbooked reports that its machines hold more than a host ever offers to guests, as they can only with stand-ins or debts.
+	Overbooked() bool
+	// Spills reports that its processes have too much, and that a machine of this instance would put some on a disk if it were trimmed.
 	// A machine that holds so many bytes asks once in each Interval.
 	Spills() bool
 	Interval(bytes int64) int64
+	// HoldAtHome follows Hold for a kernel that is at home. AtHome is what all such hold of the host, and the most that Fits.
+	HoldAtHome(kernel int, bytes int64)
+	AtHome() (held, most int64)
 }
 
 const (
@@ -62,7 +69,9 @@ func (v *saver) pastItsPeak(p *progress) bool {
 func (g *group) hold(weight uint64) {
 	if memory := g.n.cfg.Memory; memory != nil && weight != g.weight {
 		g.weight = weight
-		memory.Hold(g.kernel, int64(weight*memoryUnit))
+		if memory.Hold(g.kernel, int64(weight*memoryUnit)); g.isAtHome() {
+			memory.HoldAtHome(g.kernel, int64(weight*memoryUnit))
+		}
 	}
 }
 
@@ -104,20 +113,61 @@ func (g *group) couldRun() bool {
 // counts too, at each seat and as garbage. What the machine has sent is no part of that.
 func (l *leader) weigh() {
 	g, v, memory := l.g, &l.saver, l.n.cfg.Memory
-	weight, uncut := weightOf(l.progress.hints), memory != nil && v.lacks > 0 && v.entered > l.n.cfg.longestLog(l.progress.hints.Size)
-	if uncut {
-		weight += uint64(v.entered * (v.room.seats + 1) / memoryUnit)
+	var log int64
+	if memory != nil && v.lacks > 0 && v.entered > l.n.cfg.longestLog(l.progress.hints.Size) {
+		log = v.entered * (v.room.seats + 1)
 	}
+	weight := weightOf(l.progress.hints) + uint64(log/memoryUnit)
 	grown := weight > g.weight
 	if grown || weight < g.weight && l.windows.begun(&l.progress) {
 		g.hold(weight)
-		v.overweight = uncut && !memory.Fits()
 	}
+	if grown || log == 0 || v.weighedAt < v.refusedAt {
+		v.burden, v.weighedAt = g.burdenOf(log), v.refusedAt
+	}
+	l.swamped = memory != nil && (grown || l.swamped) && memory.Bursts() && memory.Overbooked()
 	if memory != nil && g.lead == l && (grown || l.cramped) && !g.isAtHome() && memory.Bursts() {
 		l.standStill()
 	} else {
 		l.cramped = false
 	}
+}
+
+// A burden is what a long log that no checkpoint can cut means for its host's memory.
+type burden uint8
+
+const (
+	bearable burden = iota
+	// crowded says that the host has too little, but that faults or changes of hosts may be why. Mail is then taken slowly.
+	crowded
+	// overweight says that the log would not fit without those either, so the machine must shrink.
+	overweight
+)
+
+// burdenOf judges a log that takes so many bytes. To be overweight, it must be what tips the kernels that are at home over the host's
+// memory, or be more than all of that by itself. Stand-ins, standbys and heirs count against nobody.
+func (g *group) burdenOf(log int64) burden {
+	if log == 0 || g.n.cfg.Memory.Fits() {
+		return bearable
+	}
+	if held, most := g.n.cfg.Memory.AtHome(); log > most || g.isAtHome() && held > most && held-log <= most {
+		return overweight
+	}
+	return crowded
+}
+
+// tellOfSwamp adds to a window's inputs that the host can take no more pages. One that is not Overbooked says nothing, since a process
+// that wants more than its pool must get as far as its kill.
+func (l *leader) tellOfSwamp(inputs []input) []input {
+	if !l.swamped {
+		return inputs
+	}
+	news := input{kind: inputDisk}
+	if last := len(inputs) - 1; last >= 0 && inputs[last].kind == inputDisk {
+		news, inputs = inputs[last], inputs[:last]
+	}
+	news.number |= uint64(machine.DiskTakesNoPages)
+	return append(slices.Clip(inputs), news)
 }
 
 // standStill holds up a stand-in's threads. A successor would run the last window in full, so the kernel is offered only once that is empty.

@@ -1,5 +1,7 @@
 package replica
 
+import "cmp"
+
 // This is the saver's side of room.go: what a leader claims, and which checkpoint it can afford.
 
 // budget is what a saver knows of that.
@@ -9,10 +11,13 @@ type budget struct {
 	queued, owed, awaited int64
 	// copiedUntil is until when those are taken to be copying it, or to be waiting for their turn.
 	copiedUntil int64
+	canvass     canvass
 	// reserved is for the checkpoint that is next, or is being saved.
 	reserved reservation
 	// lacks is the size of a checkpoint that is due and does not fit. It was last refused at refusedAt, and may be asked for again at RetryAt.
 	lacks, refusedAt, retryAt int64
+	// deniedSince is when the first of those refusals was.
+	deniedSince int64
 	// hopelessSince is when it was first seen not to fit even if nobody else were copying a chain, or zero.
 	hopelessSince int64
 	// excused says that at the last refusal it might have fitted, but for what others had written of their chains.
@@ -21,8 +26,9 @@ type budget struct {
 	wronged bool
 	// The machine was last told to shrink at overrunAt, when it had overrunSize. At the last refusal it had refusedSize.
 	overrunAt, overrunSize, refusedSize int64
-	// overweight says that the host has no memory for a log which no checkpoint can cut.
-	overweight bool
+	// burden is what the log meant for the host's memory just after the refusal at weighedAt.
+	burden    burden
+	weighedAt int64
 	// reprieved says that another host may yet save the machine.
 	reprieved bool
 	// Its files took atMargin when they last had room to swell, and have had none since swollenSince, unless that is zero.
@@ -44,11 +50,12 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 	v.owed, v.awaited = t.owedHere()
 	v.copiedUntil = t.copiedHereUntil()
 	if v.lacks > 0 && v.n.reached(v.refusedAt+roomWatch) {
-		v.lacks, v.hopelessSince, v.wronged = 0, 0, false // it is no longer due
+		v.lacks, v.deniedSince, v.hopelessSince, v.wronged = 0, 0, 0, false // it is no longer due
 	}
 	const times = 4 // garbage that is not watched takes at most a quarter of what is left unclaimed
 	v.room.update(v.claim(p), !v.room.slight(times*v.room.seats*v.garbage(p)))
 	v.judgeWrites(p)
+	v.seekPledges(p, t)
 	if r := &v.room; r.others.Writing == 0 || r.free-r.others.Writing >= v.n.cfg.LogSpace/2 {
 		v.lentSince = 0
 	} else if v.lentSince == 0 {
@@ -64,13 +71,13 @@ func (v *saver) claim(p *progress) Claim {
 		Owed:  v.owed, Spare: max(v.awaited, min(v.live, p.hints.Size)), Wanted: v.lacks,
 	}
 	if v.room.isLong(v.entered) {
-		c.Logs = seats * v.entered
+		c.Logs = v.room.here * v.entered
 	}
 	if v.room.claimed && (v.saving != nil || v.couldSaveFiles(p) || v.couldDropGarbage(p)) {
 		c.Provisional = c.Files
 	}
 	if o := &v.reserved; v.next || v.saving != nil {
-		c.Writing, c.Owed, c.Spare = o.bytes, c.Owed+(seats-1)*o.growth, max(c.Spare, o.live)
+		c.Writing, c.Owed, c.Spare = o.bytes, c.Owed+(v.room.copies(*o)-1)*o.growth, max(c.Spare, o.live)
 	}
 	return c
 }
@@ -94,10 +101,10 @@ func (v *saver) beside() Claim { return v.room.others.Join(Claim{Owed: v.owed}) 
 // owedHere is how much more the backups on this host will hold when they have the checkpoint. One that is away may come back with nothing.
 // awaited is the size of the chain if any lacks it, since that one may have to pull it whole beside its own.
 func (t *tracker) owedHere() (bytes, awaited int64) {
-	layout, size := &t.n.cfg.Layout, t.g.store.Log.Base.Size
+	size := t.g.store.Log.Base.Size
 	for _, b := range t.backups {
 		switch {
-		case layout.HostOf(t.g.seats[b.seat]) != layout.HostOf(t.n.cfg.ID):
+		case !t.n.sharesHost(t.g.seats[b.seat]):
 		case b.lost || b.checkpoint == 0:
 			bytes, awaited = bytes+size+b.chunksOwed, size
 		case b.checkpoint < t.g.store.Log.Base.Index:
@@ -109,9 +116,9 @@ func (t *tracker) owedHere() (bytes, awaited int64) {
 
 // copiedHereUntil is a moment past the last pull by a backup on this host, while one of them is yet to have the checkpoint.
 func (t *tracker) copiedHereUntil() (until int64) {
-	layout, owed := &t.n.cfg.Layout, false
+	owed := false
 	for _, b := range t.backups {
-		if layout.HostOf(t.g.seats[b.seat]) == layout.HostOf(t.n.cfg.ID) && !b.lost {
+		if t.n.sharesHost(t.g.seats[b.seat]) && !b.lost {
 			until, owed = max(until, b.pulledAt+roomWatch/2), owed || t.owes(b)
 		}
 	}
@@ -174,11 +181,20 @@ func (v *saver) wouldPay(growth int64) bool {
 
 // choose returns the kind of checkpoint that is best, unless only the other fits beside these claims.
 func (v *saver) choose(p *progress, others Claim) (_ reservation, fits bool) {
+	return v.chooseWithin(p, others, v.canvass.covers)
+}
+
+// chooseWithin supposes that other hosts have pledged the room for a chain of that size.
+func (v *saver) chooseWithin(p *progress, others Claim, pledged int64) (_ reservation, fits bool) {
+	admits := func(o *reservation) bool {
+		o.pledged = pledged > 0 && v.store.Log.Base.Size+o.growth <= pledged
+		return v.room.admits(*o, others)
+	}
 	best := v.reservation(p, v.startsChain(p))
-	if v.room.host == nil || v.room.admits(best, others) {
+	if v.room.host == nil || admits(&best) {
 		return best, true
 	}
-	if other := v.reservation(p, !best.whole); !v.mustStartChain() && v.room.admits(other, others) {
+	if other := v.reservation(p, !best.whole); !v.mustStartChain() && admits(&other) {
 		return other, true
 	}
 	return best, false
@@ -209,7 +225,7 @@ func (v *saver) reserve(p *progress) {
 	}
 	v.lacks = 0
 	if v.room.read(v.claim(p)); v.next && v.room.admits(v.reserved, v.beside()) {
-		v.hopelessSince, v.wronged = 0, false
+		v.deniedSince, v.hopelessSince, v.wronged = 0, 0, false
 		return
 	}
 	v.next = false
@@ -219,7 +235,7 @@ func (v *saver) reserve(p *progress) {
 
 func (v *saver) refuse(p *progress, o reservation) {
 	v.lacks, v.refusedAt, v.retryAt = o.bytes, v.n.now, v.room.retryAt()
-	v.refusedSize = p.hints.Size
+	v.refusedSize, v.deniedSince = p.hints.Size, cmp.Or(v.deniedSince, v.n.now)
 	v.n.reached(v.retryAt) // so that the Node steps then
 	// A new chain that is half written has taken free space already, which comes back when the old one goes. The backups of this
 	// kernel will soon be done, since it has no more for them. Other kernels may copy for ever, so they only put the verdict off.
@@ -235,13 +251,21 @@ func (v *saver) refuse(p *progress, o reservation) {
 	// A log may become long before the next refusal, so whatever is hopeless must know who is to blame.
 	if v.wronged = false; !v.excused && (v.room.isLong(v.entered) || v.isHopeless()) {
 		others.Writing -= v.room.usurped()
-		_, v.wronged = v.choose(p, others)
+		_, v.wronged = v.chooseWithin(p, others, v.canvass.hopesFor())
 	}
 }
+
+// isDenied reports that a checkpoint has been refused for a while, whatever the cause. Nothing that can do without it should wait any longer.
+func (v *saver) isDenied() bool { return v.deniedSince != 0 && v.refusedAt > v.deniedSince+roomGrace }
 
 // isHopeless reports that no checkpoint fits, though the others have had time to drop their garbage.
 func (v *saver) isHopeless() bool {
 	return v.hopelessSince != 0 && !v.excused && v.refusedAt > v.hopelessSince+roomGrace
+}
+
+// isPressed reports that the log is about to fill this disk, those of most seats, or the host's memory.
+func (v *saver) isPressed() bool {
+	return v.room.cramps(v.entered) || v.burden == overweight || v.room.famine.uncut
 }
 
 // overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint can cut it.
@@ -251,13 +275,13 @@ func (v *saver) overrun() bool {
 	if v.refusedSize < v.overrunSize && !v.room.famine.cramped {
 		again = v.overrunAt + roomFresh
 	}
-	here := v.isHopeless() && !v.reprieved && v.refusedAt > again && (v.room.cramps(v.entered) || v.overweight)
+	here := v.isHopeless() && !v.reprieved && v.refusedAt > again && v.isPressed()
 	return here || v.room.famine.cramped && v.n.now > again
 }
 
 // awaitsRoom reports that the machine would have been told to shrink, if the disk were its own.
 func (v *saver) awaitsRoom() bool {
-	return v.wronged && v.isHopeless() && (v.room.cramps(v.entered) || v.overweight)
+	return v.isHopeless() && (v.wronged && v.isPressed() || v.room.famine.wronged)
 }
 
 // tell adds what the machine should know of the disk to a window's inputs.
@@ -271,10 +295,18 @@ func (v *saver) tell(inputs []input, p *progress) []input {
 
 // brake follows a window that has so many bytes of mail. It slows a log that is about to fill the disk, but stops it only at the last, since
 // what would make room comes by mail too.
-func (v *saver) brake(bytes int) {
-	if v.room.cramps(v.entered) {
-		v.restUntil = v.n.now + v.room.timeFor(int64(bytes))
+// On a host that is crowded, the log may grow in crowdedTime by as much as it could before that counted.
+func (v *saver) brake(bytes int, p *progress) {
+	const crowdedTime = 30 * second
+	pace := v.room.famine.pace
+	if v.burden == crowded {
+		pace = max(pace, crowdedTime*paceUnit/v.n.cfg.longestLog(p.hints.Size))
 	}
+	rest := int64(min(float64(pace)*float64(bytes)/paceUnit, float64(longestRest)))
+	if v.room.cramps(v.entered) {
+		rest = max(rest, v.room.timeFor(int64(bytes)))
+	}
+	v.restUntil = v.n.now + rest
 }
 
 // takesMail reports whether the next window may have any. It waits for a checkpoint that has borrowed most of the logs' room.
@@ -286,10 +318,13 @@ func (v *saver) takesMail() bool {
 	if v.lentSince != 0 && v.n.now < v.lentSince+roomWatch && !v.n.reached(v.room.readAt+roomFresh) {
 		return false
 	}
-	if v.overweight && (v.reprieved || v.wronged) {
+	if v.burden == overweight && (v.reprieved || v.wronged) {
 		return false // nothing else keeps the log within the host's memory meanwhile
 	}
-	return !v.room.cramps(v.entered) || v.n.reached(v.restUntil) && !v.room.exhausted()
+	if v.room.cramps(v.entered) {
+		return v.n.reached(v.restUntil) && !v.room.exhausted()
+	}
+	return v.room.famine.pace == 0 && v.burden != crowded || v.n.reached(v.restUntil)
 }
 
 // giveUpChain follows a write to a chain that found no room after all. Nothing has been promised of those bytes, so it is only a delay.
