@@ -299,3 +299,7 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N34 | A replay overwrites an unseen program's zeros, with status 0 | Tried and failed: 125 there fails plain losses of power ([s12](bugs/s12-replay-undoes-the-hosts-edit.md)) |
 | N55 | A lease fails the host's non-blocking `open` | Tried and failed: to assume a writer breaks merging and caching ([aq7](bugs/aq7-hosts-nonblocking-open-fails.md)) |
 | N35 | A set clock moves a folder's times | Not tried: a refusal would only put the same answer off ([bd2](bugs/bd2-fault-moves-times-under-make.md)) |
+| N40 | An open file that the host renames while there is no server | Fixed, unless the keeper is lost too or the chip is down ([ra6](bugs/ra6-rotated-log-loses-lines-through-a-killed-server.md)) |
+| N41 | A removed open file gives `ESTALE` or 125 after a lost server | Fixed likewise ([ra5](bugs/ra5-file-that-was-only-read-fails-the-job.md)) |
+| N51 | `EIO` for a sound file as the hosts' disks go | Fixed ([ra8](bugs/ra8-connect-job-gets-eio-as-the-hosts-disks-go.md)) |
+| N53 | A killed server makes conflicts of writes to different bytes | Fixed, but for a death in the middle of a write ([ra7](bugs/ra7-writers-of-different-bytes-fail-through-a-killed-server.md)) |

@@ -76,22 +76,22 @@ type server struct {
 	leavers []chan struct{}
 
 	// The rest belongs to the server's goroutine, but that the pool may read the top under its lock.
-	top        file
-	mounts     *mountTable // which goes with the top
-	systems    systems
-	guard      *guard
-	guarded    []*Share // whose limits it has
-	abandoned  []Limits // see renewGuard
-	jobsLimits []Limits // as in the last Guard
-	clock      clock
-	copies     map[foldermsg.FileID]fileCopy
-	xattrs     map[foldermsg.FileID]image.Xattrs // see xattrs.go
-	copiesKept int                               // by the last forgetOldCopies
-	ledger     *ledger
-	dirty      *dirtySet
-	refuge     string
-	// locks outlast a session, and so do the descriptors of some removed files. Their Handles are those of locksJournal.
-	removed      map[foldermsg.Handle]int
+	top         file
+	mounts      *mountTable // which goes with the top
+	systems     systems
+	guard       *guard
+	guarded     []*Share // whose limits it has
+	abandoned   []Limits // see renewGuard
+	jobsLimits  []Limits // as in the last Guard
+	clock       clock
+	copies      map[foldermsg.FileID]fileCopy
+	xattrs      map[foldermsg.FileID]image.Xattrs // see xattrs.go
+	copiesKept  int                               // by the last forgetOldCopies
+	ledger      *ledger
+	dirty       *dirtySet
+	refuge      string
+	explainedAt time.Time // see explainWait
+	// locks outlast a session. Their Handles are those of locksJournal.
 	locks        map[foldermsg.Handle]*lockedFile
 	locker       *locker // or nil
 	locksTerm    uint64
@@ -122,13 +122,15 @@ type session struct {
 	fetches       int                             // since it was last idle
 	idleAt        int64                           // when that was
 	handles       handles
+	keeper        fileKeeper
 	views         map[foldermsg.FileID]*view
 	packs         map[image.Hash]bool // see hasCopy
 	secured       map[image.Hash]bool // under the present hold
 	replay        *replay             // while changes with no record are made again
 	// unlinked has the versions in which the chip has left files by removing one of their names. It may know the others by another Handle.
-	unlinked map[foldermsg.FileID]foldermsg.Version
-	suspects []conflict // see judgeSuspects
+	unlinked     map[foldermsg.FileID]foldermsg.Version
+	suspects     []conflict               // see judgeSuspects
+	keptVersions map[keptVersion]conflict // see copyHostVersion
 	// layered has the names of the files that were fetched from overlayfs, which were last looked at at sweptAt.
 	layered map[*directory]map[string]bool
 	sweptAt time.Time
@@ -193,13 +195,16 @@ func (s *server) run(ctx context.Context) error {
 			longAppends: map[foldermsg.Handle]int64{},
 			copyUps:     map[foldermsg.FileID]ownCopyUps{},
 			protected:   map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{}, packs: map[image.Hash]bool{},
-			secured: map[image.Hash]bool{},
+			secured: map[image.Hash]bool{}, keptVersions: map[keptVersion]conflict{},
 		}
 		err = s.converse(ctx)
-		if failure := s.endSession(ctx, errors.Is(err, ErrExpired)); failure != nil {
-			return failure
-		}
-		if !errors.Is(err, ErrExpired) && !errors.Is(err, errReplaced) && err != errDiverged {
+		failure := s.endSession(ctx, errors.Is(err, ErrExpired))
+		err = cmp.Or(failure, err)
+		if why, is := errors.AsType[LedgerError](err); is && !errors.As(err, new(DiskError)) && !errors.Is(err, errReplaced) {
+			if err := s.awaitLedger(ctx, why); err != nil {
+				return err
+			}
+		} else if failure != nil || !errors.Is(err, ErrExpired) && !errors.Is(err, errReplaced) && err != errDiverged {
 			return err
 		}
 	}
@@ -218,12 +223,15 @@ func (s *server) endSession(ctx context.Context, goesOn bool) (err error) {
 		s.leaveLocks()
 	}
 	heard := s.link.Close() == nil && ctx.Err() != nil
+	// One that lingers is not ended by its jobs, so changes may be on their way to it. Only the ledger shows that it has not made those.
+	isLast := s.idle && !s.outlived || heard && s.config.Linger == 0 && s.synced == s.applied && s.synced >= s.sentBefore
+	isDown := s.config.IsDown != nil && s.config.IsDown() // so the disk must be free to be unmounted
+	s.leaveFiles(func(held *heldFile) bool { return !isLast && (!isDown || held.users == foldermsg.HiddenUsers) })
 	s.endHolds()
 	s.handles.close()
 	go s.watcher.close() // Linux takes milliseconds over that
 	if s.serving {
-		// One that lingers is not ended by its jobs, so changes may be on their way to it. Only the ledger shows that it has not made those.
-		if s.idle && !s.outlived || heard && s.config.Linger == 0 && s.synced == s.applied && s.synced >= s.sentBefore {
+		if isLast {
 			s.ledger.remove()
 		}
 		s.ledger.close()
@@ -301,7 +309,8 @@ func (s *server) converse(ctx context.Context) error {
 	arrivals := listen(ctx, s.link)
 	s.offered = s.config.Now()
 	err := s.send(ctx, foldermsg.Serve{
-		Folder: s.folder, Privileged: self().privileged, Bound: s.isBound(), Lingers: s.config.Supervised, Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
+		Folder: s.folder, Privileged: self().privileged, Bound: s.isBound(), Lingers: s.config.Supervised, Keeps: s.config.StartFileKeeper != nil,
+		Ledgers: s.ledgersID(), Top: s.top.id, StandsIn: s.standsIn(),
 	})
 	if err == nil && !s.isResting() {
 		s.noteMounts()
@@ -388,7 +397,7 @@ func (s *server) releaseAfterWaiting(ctx context.Context, arrivals <-chan arriva
 }
 
 func (s *server) poll(ctx context.Context) error {
-	if err := s.mendKeeper(ctx); err != nil || s.idle {
+	if err := s.mendKeepers(ctx); err != nil || s.idle {
 		return err
 	}
 	if err := s.reportEvents(ctx); err != nil { // first, since they come in the host's order
@@ -519,7 +528,6 @@ func (s *server) serve(ctx context.Context, request any) error {
 	case foldermsg.Lock:
 		return s.lock(ctx, m)
 	case foldermsg.Hold:
-		s.dropRemoved(m.Closed)
 		return s.hold(ctx, m)
 	case foldermsg.Probe:
 		if m.Parts {
@@ -557,12 +565,11 @@ func (s *server) serve(ctx context.Context, request any) error {
 func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	if s.config.Ledgers != nil {
 		dir, err := s.config.Ledgers()
-		if err != nil {
-			return err
+		if err == nil {
+			s.ledger, err = openLedger(ctx, dir, m)
 		}
-		s.ledger, err = openLedger(ctx, dir, m)
 		if err != nil {
-			return fmt.Errorf("recording the job's changes: %w", err)
+			return LedgerError{err}
 		}
 	} else if s.ledger == nil || s.ledger.journal != m.Journal {
 		s.ledger = newLedger(m.Journal)
@@ -575,6 +582,9 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	if err := s.setClock(ctx, foldermsg.Date{Now: m.Date, KeepShift: m.KeepShift, Latest: m.Latest}, s.offered); err != nil {
 		return err
 	}
+	if err := s.claimFiles(ctx, m); err != nil {
+		return err
+	}
 	return s.offerLocks(ctx, m)
 }
 
@@ -582,6 +592,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 func (s *server) endJobs() error {
 	s.fetches, s.idleAt = 0, time.Now().UnixNano()
 	clear(s.unlinked)
+	clear(s.keptVersions)
 	clear(s.ledger.left)
 	if s.handles.closeUnused(); !s.outlived {
 		s.becomeIdle()
@@ -603,7 +614,8 @@ func (s *server) becomeIdle() {
 	s.dropViews()
 	s.forgetOldCopies()
 	s.handles.close()
-	if s.dropAllRemoved(); len(s.locks) == 0 {
+	_ = s.sendChanged() // or else it has gone, or is paused
+	if s.settleKeeper(); len(s.locks) == 0 {
 		s.leaveLocks() // which ends the keeper
 	}
 	clear(s.ledger.views)

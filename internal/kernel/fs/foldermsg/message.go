@@ -109,6 +109,8 @@ type Serve struct {
 	Bound bool
 	// Lingers says that it stays when its clients have gone, and that another takes its place if it dies.
 	Lingers bool
+	// Keeps says that what it holds may outlast it: see KeptOpen.
+	Keeps bool
 	// Ledgers is the directory in which it records the changes that it makes, or zero.
 	Ledgers FileID
 	// Top is the directory that it has. StandsIn says that the Folder was named for another, or by another user or machine.
@@ -288,9 +290,21 @@ type Fetched struct {
 	Errno    abi.Errno
 	// Note may explain the Errno to the user. It goes by way of the chip, so that it cannot come after the job's end.
 	Note string
+	// Setback, if it is set, says that the Errno is not the file's, and must reach no guest.
+	Setback Setback
 	// Stat has the Content, and its Size.
 	Stat Stat
 }
+
+// A Setback is why the store could not take a sound file.
+type Setback uint8
+
+const (
+	// NotNow is for a disk that has failed or has been filled.
+	NotNow Setback = iota + 1
+	// NoRoom is for a file that may never fit.
+	NoRoom
+)
 
 // Hold has the server keep a descriptor of each file or directory that guests have Open, until it is Closed.
 type Hold struct {
@@ -452,10 +466,12 @@ type KeptFile struct {
 	Since uint64
 }
 
-// AskIfKept is the only message of an attachment, from the process that keeps a lost server's locks. Ledgers are as in that one's Serve.
+// AskIfKept is the only message of an attachment, from the process that keeps a lost server's locks or files. Ledgers are as in that one's Serve.
 type AskIfKept struct {
 	Journal uint64
 	Ledgers FileID
+	// OfFiles says that it keeps the files that are held, and not the locks.
+	OfFiles bool
 }
 
 // StillKept answers it.
