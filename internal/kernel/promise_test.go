@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/queue"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/replication/sim"
 )
@@ -73,13 +75,17 @@ func (c *promising) begin(anchor int, limit uint64, script string) *sim.Client {
 	return client
 }
 
+// tell sends kernel 0 a command.
+func (c *promising) tell(command any) {
+	steward, err := c.Attach(0, sim.AnyInstance)
+	if c.note(err); err == nil {
+		steward.Send(codec.Append(nil, command))
+	}
+}
+
 // regroup returns when every kernel has the pools.
 func (c *promising) regroup(pools message.Regroup) {
-	steward, err := c.Attach(0, sim.AnyInstance)
-	if c.note(err); err != nil {
-		return
-	}
-	steward.Send(codec.Append(nil, pools))
+	c.tell(pools)
 	c.pools, c.version = pools, c.version+1
 	c.note(c.RunUntil(func() bool {
 		return len(c.nodes()) == len(pools.Of) && !slices.ContainsFunc(c.nodes(), func(n *node.Node) bool { return n.Pools.Version != c.version })
@@ -238,7 +244,7 @@ func TestPromisesAreKept(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			eachSeed(t, 1, func(seed uint64) error {
+			onOneSeed(t, func(seed uint64) error {
 				c := newPromising(guest, apart, sim.Options{Seed: seed})
 				if scene(c); c.end() == nil && !c.indebted {
 					return errors.New("no kernel was ever in debt")
@@ -249,11 +255,79 @@ func TestPromisesAreKept(t *testing.T) {
 	}
 }
 
+// The pool has 48 MiB. A job that has been idle for ten seconds gives back what it does not use.
+func TestIdleJobsHoldUpNobody(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/promised.c")
+	// parked returns the client of a job that has given its memory to one that goes on growing for 40 s, and has then wanted it again.
+	parked := func(c *promising, then string) *sim.Client {
+		client := c.begin(0, 30<<10, "handle, sleep 16000, "+then)
+		c.begin(0, 30<<10, "take 16000"+strings.Repeat(", take 600, sleep 2000", 20))
+		c.note(c.RunFor(25 * time.Second))
+		if !queuedOn(c.Chip, len(c.pools.Of)) {
+			c.note(errors.New("no job waits"))
+		}
+		return client
+	}
+	endsAtOnce := func(c *promising) {
+		began := c.Now()
+		if c.note(c.ends[0]()); c.Now().Sub(began) > 5*time.Second {
+			c.note(errors.New("the job that was asked to end has waited for its turn"))
+		}
+		c.ends = c.ends[1:]
+	}
+	for name, scene := range map[string]func(c *promising){
+		"one that has freed its memory": func(c *promising) {
+			c.begin(0, 36<<10, "take 34000, sleep 5000, free, await 0")
+			c.begin(0, 30<<10, "take 24000, post 0")
+			if c.awaitJobs(); c.indebted {
+				c.note(errors.New("the pool has been in debt"))
+			}
+		},
+		"one that frees it when it is dormant": func(c *promising) {
+			c.begin(0, 46<<10, "take 44000, sleep 15000, free, await 0")
+			c.begin(0, 30<<10, "take 24000, post 0")
+		},
+		"two that need each other and do not fit": func(c *promising) {
+			c.begin(0, 32<<10, "take 30000, free, await 0, take 30000, post 1")
+			c.begin(0, 32<<10, "take 30000, post 0, await 1")
+		},
+		"a long read waits its turn": func(c *promising) {
+			parked(c, "read 29000")
+			var used uint64
+			for _, n := range c.nodes() {
+				used += vm.Of(n).Used()
+			}
+			if used > 38<<20 {
+				c.note(fmt.Errorf("the jobs have %d MiB", used>>20))
+			}
+		},
+		"one that waits takes a Ctrl-C": func(c *promising) {
+			parked(c, "take 29000, await 0").Send(codec.Append(nil, message.Signal{Number: int(abi.SIGINT)}))
+			endsAtOnce(c)
+		},
+		"one that waits is stopped": func(c *promising) {
+			parked(c, "take 29000, await 0")
+			c.tell(message.Kill{Job: queue.Waits(c.nodes()[2])[0].Job})
+			endsAtOnce(c)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			onOneSeed(t, func(seed uint64) error {
+				c := newPromising(guest, poolsOf(16, 0, 0, 0), sim.Options{Seed: seed})
+				scene(c)
+				return c.end()
+			})
+		})
+	}
+}
+
 // A change elsewhere gives the old and the new jobs of a host no second pool.
 func TestAHostThatStaysAsItWasHasOneCohort(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/promised.c")
-	eachSeed(t, 1, func(seed uint64) error {
+	onOneSeed(t, func(seed uint64) error {
 		c := newPromising(guest, poolsOf(6, 0, 0, 1, 1), sim.Options{Seed: seed})
 		defer c.Close()
 		c.begin(0, 0, "pin 0, take 10000, await 0")
@@ -270,7 +344,7 @@ func TestAHostThatStaysAsItWasHasOneCohort(t *testing.T) {
 func TestAHostThatCanTakeNoMorePagesBrakes(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/promised.c")
-	eachSeed(t, 1, func(seed uint64) error {
+	onOneSeed(t, func(seed uint64) error {
 		const host = 24 << 20
 		c := newPromising(guest, poolsOf(16, 0, 0, 0), sim.Options{Seed: seed, HostMemory: host})
 		shown := func() bool { return c.Status(1).Kernels[0].Wait.Pool }

@@ -74,13 +74,18 @@ func TestQueue(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			first, count := seeds.Span(1, 1)
-			for seed := first; seed < first+uint64(count); seed++ {
-				if err := onACore(func() error { return run(seed) }); err != nil {
-					t.Fatalf("seed %d: %v", seed, err)
-				}
-			}
+			onOneSeed(t, run)
 		})
+	}
+}
+
+// onOneSeed is for a scenario that is dear, and leaves little to chance. Flags can ask for more.
+func onOneSeed(t *testing.T, scenario func(seed uint64) error) {
+	first, count := seeds.Span(1, 1)
+	for seed := first; seed < first+uint64(count); seed++ {
+		if err := onACore(func() error { return scenario(seed) }); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
 	}
 }
 

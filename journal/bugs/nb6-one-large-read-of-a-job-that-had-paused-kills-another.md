@@ -6,8 +6,8 @@
 
 **Cause** A job was parked only between calls, and the killer knew of no limits.
 
-**Fix** No job is a victim for what its limit covers ([who-is-killed.md](../who-is-killed.md)).
+**Fix** No job is a victim for what its limit covers ([who-is-killed.md](../who-is-killed.md)). A long `read`, and `MAP_POPULATE`, wait between their pieces while the job is parked, unless a signal is due.
 
-**Test** `TestWhatFittedLives`.
+**Test** `TestIdleJobsHoldUpNobody/a_long_read_waits_its_turn`.
 
 **Cost** See [the design](../who-is-killed.md#what-it-costs).

@@ -43,6 +43,9 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 			j.interrupted = true
 			j.changed.WakeAll()
 		}
+		if ending(s.Signal) != 0 && !s.ask.Begun() {
+			j.reservation.Reprieve()
+		}
 		j.terminated = j.terminated || ending(s.Signal) == abi.SIGTERM && !s.Group
 		send := proc.Kill
 		if s.Group {
@@ -175,6 +178,7 @@ func (s *stop) Serve(t *node.Task) (any, error) {
 		if s.grace > 0 {
 			if !s.warned {
 				t.Node.Spawn(&warning{stop: s, lookout: lookout{next: t.Node.Now()}})
+				j.reservation.Reprieve()
 				s.warned = true
 			}
 			return nil, j.changed.Wait(t)

@@ -63,6 +63,18 @@ func (t *Thread) queued() bool {
 	return (t.givesWay || a.awaitsMemory || a.awaitsStart || t.Process.awaitsVerdict()) && t.MayRunOn(t.Task.Node, t.Task.Node.ID) // whoever has pinned it waits for its move
 }
 
+// AwaitMemory goes between the pieces of a long call that fills the thread's memory. It returns ErrWait while the job is parked for that, or
+// its host can take no more. But a call that has been interrupted goes on, since only its end lets the signal in.
+func (t *Thread) AwaitMemory() error {
+	if t.Task.Interrupted() {
+		return nil
+	} else if a := t.Process.Account; a.awaitsMemory {
+		t.Mem.Unpin()
+		return a.released.Wait(t.Task)
+	}
+	return t.Process.Space.AwaitHost(t.Task)
+}
+
 // WantsCore reports whether a thread of a job runs here, or would.
 func (k *Table) WantsCore(job node.Name, a *Account) bool {
 	its := func(t *Thread) bool { return t != nil && t.Process.Job == job }

@@ -11,7 +11,8 @@ import (
 
 // A job with a limit on its memory runs its first instruction once that much is set aside for it. But it may be waiting for a
 // job that is behind it, as in a pipeline of two. So while others wait, one that has stopped growing becomes dormant: it gives
-// back what it does not use, and is parked and queues again if it grows after all.
+// back what it does not use, and is parked and queues again if it grows after all. If all that have memory are then idle or parked, they
+// may be waiting for each other. So the first that is parked gets its whole limit, and what does not fit is a debt (../promise.go).
 
 func init() { codec.Register((*Reservation)(nil)) }
 
@@ -25,6 +26,8 @@ const (
 	idleTime = 20
 	// leeway is by how much a dormant job may grow.
 	leeway = 4 << 20
+	// One that has been asked to end may grow by an eighth of its limit, and at least by leastReprieve.
+	leastReprieve = 16 << 20
 )
 
 // A Reservation is the task that has a job's claim on memory, at its anchor.
@@ -32,11 +35,13 @@ type Reservation struct {
 	// Changed is woken when Waits may give another answer.
 	Changed node.Queue
 
-	root     *proc.Root
-	wants    uint64
-	claimant *claimant
-	task     *node.Task
-	over     bool
+	root        *proc.Root
+	wants       uint64
+	claimant    *claimant
+	task        *node.Task
+	begun, over bool
+	// reprieved is what the job may have even while it waits, or 0.
+	reprieved uint64
 
 	meter *proc.Meter // while it is being read
 	// The job had peak bytes, and had run so many instructions, at the time since. It has hardly run from idleSince on.
@@ -65,6 +70,14 @@ func (r *Reservation) Release() {
 	}
 }
 
+// Reprieve is for a job that has been asked to end. It may run though it waits, so that it can act on that. r may be nil.
+func (r *Reservation) Reprieve() {
+	if r != nil && r.begun && !r.over {
+		r.reprieved, r.since = min(r.root.Memory()+max(r.wants/8, leastReprieve), r.wants), 0
+		r.task.Wake()
+	}
+}
+
 // Serve implements node.Request.
 func (r *Reservation) Serve(t *node.Task) (any, error) {
 	n := t.Node
@@ -79,21 +92,23 @@ func (r *Reservation) Serve(t *node.Task) (any, error) {
 		return nil, nil
 	}
 	if c.follow(); c.claim.Standing == waiting {
+		if r.reprieved > 0 {
+			r.root.Allow(n, r.reprieved)
+		}
 		return nil, node.ErrWait
 	}
-	if c.claim.Standing == granted && r.hasSettled(t) {
-		c.claim.Standing, c.claim.Has = dormant, min(r.peak+leeway, c.claim.Has)
-		c.send()
+	if r.begun = true; r.look(t) {
+		r.giveBack(n.Now())
 	}
-	if r.root.Allow(n, c.claim.Has); r.root.Outgrows(t) {
-		c.claim.Standing, c.claim.Has, r.since = waiting, min(r.root.Memory(), r.wants), 0
+	if r.root.Allow(n, max(c.claim.Has, r.reprieved)); r.root.Outgrows(t) {
+		c.claim.Standing, c.claim.Has, c.claim.Idle, r.since = waiting, min(r.root.Memory(), r.wants), false, 0
 		c.send()
 	}
 	return nil, node.ErrWait
 }
 
-// hasSettled looks at the job each time that it has heard that others wait.
-func (r *Reservation) hasSettled(t *node.Task) bool {
+// look meters the job each time that it has heard that others wait, and reports whether that has just been done.
+func (r *Reservation) look(t *node.Task) bool {
 	if r.claimant.contended && r.meter == nil {
 		r.meter = &proc.Meter{Job: r.root.Job}
 	}
@@ -107,7 +122,22 @@ func (r *Reservation) hasSettled(t *node.Task) bool {
 		r.idleSince = now
 	}
 	r.instructions, r.metered, r.meter = r.meter.Instructions, now, nil
-	return now-r.idleSince >= sleeperPatience || now-r.since >= spinnerPatience
+	return true
+}
+
+// giveBack leaves a job that is idle what it uses. One that computes keeps its peak, to which it will probably come again.
+func (r *Reservation) giveBack(now int64) {
+	c, idle := r.claimant, now-r.idleSince >= sleeperPatience
+	before := c.claim
+	if idle {
+		r.peak = r.root.Memory()
+	}
+	if idle || now-r.since >= spinnerPatience {
+		c.claim.Standing, c.claim.Has, r.reprieved = dormant, min(r.peak+leeway, c.claim.Has), 0
+	}
+	if c.claim.Idle = idle; c.claim != before {
+		c.send()
+	}
 }
 
 // shareMemory grants the claims in order. But those that have some memory already go first, if they fit, since they can then end and free that.
@@ -127,6 +157,7 @@ func (d *dispatcher) shareMemory(t *node.Task) {
 	anyIs := func(s standing) bool {
 		return slices.ContainsFunc(entries, func(e *entry) bool { return e.Standing == s })
 	}
+	computes := func(e *entry) bool { return e.Standing == dormant && !e.Idle }
 	size, first := n.PoolSize(), true
 	begunFirst := func(a, b *entry) int { return cmp.Compare(min(b.Has, 1), min(a.Has, 1)) }
 	for _, e := range slices.SortedStableFunc(slices.Values(entries), begunFirst) {
@@ -134,14 +165,15 @@ func (d *dispatcher) shareMemory(t *node.Task) {
 			continue
 		}
 		bytes, room := e.Wants, size-min(size, taken-e.Has)
-		switch spare := size / 16; {
+		switch spare, stuck := size/16, n.Now() >= d.stirred+sleeperPatience; {
 		case bytes <= room:
 		case !first || anyIs(granted):
 			first = false
 			continue
 		case !anyIs(dormant): // nothing will ever come free
-		case n.Now() >= d.stirred+sleeperPatience && room > e.Has+spare+leeway: // they may be waiting for it
+		case stuck && room > e.Has+spare+leeway: // they may be waiting for it
 			bytes = room - spare
+		case stuck && e.Has > 0 && !slices.ContainsFunc(entries, computes):
 		default:
 			first = false
 			continue
@@ -159,7 +191,7 @@ func (d *dispatcher) remind(t *node.Task, entries []*entry) {
 	if n := t.Node; n.Now() >= d.nextReminder {
 		d.nextReminder = n.Now() + reminderGap
 		for _, e := range entries {
-			if e.Standing == granted {
+			if e.Standing != waiting {
 				n.Tell(e.Name.Home, order{Claim: e.Name, Contended: true})
 			}
 		}

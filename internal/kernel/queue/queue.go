@@ -50,6 +50,8 @@ type claim struct {
 	// Wants is the bytes that it asks for, or 0 for a core. Has is those that the job may use meanwhile.
 	Wants, Has uint64
 	Standing   standing
+	// Idle says that a dormant job hardly runs.
+	Idle bool
 	// Starts says that it is for the first instruction of a job.
 	Starts bool
 	// Moved says that the claimant's first choice of a dispatcher is silent, or has just changed.

@@ -25,6 +25,8 @@ func (p *populating) step(c *Call) error {
 			return c.Task.WakeAt(c.Node.Now() + 1)
 		} else if err := c.Thread.Process.Space.AwaitSolvency(c.Task); err != nil {
 			return err
+		} else if err := c.Thread.AwaitMemory(); err != nil {
+			return err
 		}
 		switch err := p.touch(c); err {
 		case nil:

@@ -257,6 +257,11 @@ func (x *transfer) take(c *Call) error {
 	if err := x.reading.awaitFile(c); err != nil {
 		return err
 	}
+	if x.done > 0 && !c.Ask.Begun() && x.reading.alone == nil { // or else the file's writers would wait too
+		if err := c.Thread.AwaitMemory(); err != nil {
+			return err
+		}
+	}
 	if x.exposed && (x.cap.Rights.Has(caps.MayMap) || x.done > 0) { // a stream is read in one chunk
 		if err := c.holdOpen(x.cap); err != nil {
 			return err
