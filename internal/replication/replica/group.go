@@ -42,9 +42,12 @@ type group struct {
 	standby   standby
 	watch     watch
 	fetch     fetch
+	berth     berth
 	chunkWork chunkWork
 	passes    uint64 // that its flows have begun
 	refusedAt int64  // see lacksRoom
+	// recalledUntil is for how long a stand-in wants this seat to replay: see recall.go.
+	recalledUntil int64
 	// passedOver is the index of the last checkpoint that this seat was spared.
 	passedOver uint64
 	// shyFor is how long the seat waits before it writes to a chain, if the last such write found no room.
@@ -70,6 +73,7 @@ type group struct {
 // newGroup opens a seat. covered says that it has just moved here, and that the others hold all that it acknowledged.
 func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 	g := &group{n: n, kernel: kernel, seats: seats, seat: seat}
+	g.berth.room = newRoom(g)
 	prefix := n.cfg.Layout.seatPrefix(kernel, seat)
 	if !n.cfg.First || n.cfg.Layout.tenure(kernel, seat).since > 0 {
 		if covered {
@@ -349,6 +353,18 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		if g.lead != nil {
 			handle(body, func(r *tellRoom) { g.lead.tracker.onTellRoom(seat, r) })
 		}
+	case framePlea:
+		handle(body, func(p *plea) { g.onPlea(seat, p) })
+	case framePledge:
+		if g.lead != nil {
+			handle(body, func(p *pleaAnswer) { g.lead.tracker.onPledge(seat, p) })
+		}
+	case frameRecall:
+		handle(body, func(r *recall) { g.onRecall(seat, r) })
+	case frameReplayed:
+		if g.lead != nil {
+			handle(body, func(r *replayed) { g.lead.handback.chase.onReplayed(&g.lead.tracker, r) })
+		}
 	case frameHeld:
 		if g.lead != nil {
 			handle(body, func(h *held) { g.lead.onHeld(seat, h) })
@@ -372,7 +388,7 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 	}
 	switch m.kind {
 	case pb.MsgApp:
-		if m.term == g.term && g.overfull() && !g.trickles(m) {
+		if g.claimRoom(); m.term == g.term && g.overfull() && !g.trickles(m) {
 			return
 		}
 	case pb.MsgHeartbeat:
@@ -413,6 +429,8 @@ func (g *group) step() {
 		g.stepAck()
 		g.stepWatch()
 		g.stepFetch()
+		g.claimRoom()
+		g.tellOfCramps()
 		g.stepStandby()
 		g.stepOusting()
 	}
@@ -452,6 +470,7 @@ func (g *group) handleReady(rd *raft.Ready) {
 	elected := g.lead == nil && g.leaderID == g.id
 	if elected {
 		g.dropFetch()
+		g.vacateBerth()
 		g.lead = newLeader(g)
 	}
 	// A leader's appends promise nothing of its own disk, so they travel while it writes.
