@@ -72,6 +72,11 @@ func TestEndedTraceesCountAgainstTheirTracer(t *testing.T) {
 	onSmallPool(t, []greed{{args: "tracees 8"}})
 }
 
+func TestWhatNoProcessHoldsIsBoundedToo(t *testing.T) {
+	t.Parallel()
+	onSmallPool(t, []greed{{args: "unowned 22"}})
+}
+
 func TestOnlyKillsThatHappenAreReported(t *testing.T) {
 	t.Parallel()
 	const kernels = 3
@@ -190,7 +195,7 @@ func onSmallPoolOf(t *testing.T, memory uint64, cases []greed) {
 // One window has time for many execs, and these give up the pages that would make the kernel look at its memory.
 func TestCommandsAreCountedAsTheyCome(t *testing.T) {
 	t.Parallel()
-	const kernels, share, oneCommand = 4, 64 << 20, 32 << 20
+	const kernels, share, oneCommand = 4, 96 << 20, 32 << 20
 	guest := compile(t, "../../test/testdata/commands.c")
 	config := guest.config(kernels, 0)
 	for id := range config.Cores {
@@ -208,11 +213,13 @@ func TestCommandsAreCountedAsTheyCome(t *testing.T) {
 		return nil
 	}})
 	defer chip.Close()
-	finish, err := startExpecting(chip, "it made 9 processes\n", "kept")
-	if err == nil {
-		err = finish()
-	}
-	if err != nil {
-		t.Fatal(err)
+	for _, kind := range []string{"kept", "shared"} {
+		finish, err := start(chip, kind, "13")
+		if err == nil {
+			err = errors.Join(finish(), chip.RunFor(2*time.Second))
+		}
+		if err != nil {
+			t.Fatal(kind, err)
+		}
 	}
 }

@@ -47,9 +47,10 @@ func judge(n *node.Node, held *proc.Holdings, charged uint64) (j judgement) {
 		}
 	}
 	j.promised = max(j.promised, n.PoolSize())
+	runaway := unowned > n.PoolSize() && unowned > everPromised(n)
 	for _, job := range held.Jobs {
 		c, limit := cohorts[promiseTo(job.Cohort, n.ID).Since], limitOf(&job)
-		overfull := c.uncovered > c.Together/8 && c.uncovered+c.covered+unowned > c.Together
+		overfull := (c.uncovered > c.Together/8 || runaway) && c.uncovered+c.covered+unowned > c.Together
 		known := job.Cohort <= n.Pools.Version // or else its pools have yet to get here
 		if known && job.Bytes > limit && (overfull || job.LargestPart() > max(c.Alone, limit)) {
 			job.Bytes -= limit
@@ -57,6 +58,17 @@ func judge(n *node.Node, held *proc.Holdings, charged uint64) (j judgement) {
 		}
 	}
 	return j
+}
+
+// everPromised is the sum for all cohorts that there have been. Files are never let have more. So more than that, in no process's hands, has
+// been taken without asking, and the eighth that is left to processes could let them go on taking it.
+func everPromised(n *node.Node) (bytes uint64) {
+	for version := range n.Pools.Version + 1 {
+		if promise := n.PromiseTo(version, n.ID); promise.Since == version {
+			bytes += promise.Together
+		}
+	}
+	return bytes
 }
 
 // promisesOf returns n.PromiseTo, which it asks once for each cohort and pool.

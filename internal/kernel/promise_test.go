@@ -323,6 +323,18 @@ func TestIdleJobsHoldUpNobody(t *testing.T) {
 	}
 }
 
+// The balancer takes a job with a limit to another host only while that much of it is set aside for nobody.
+func TestWorkersKeepOutOfWhatOthersArePromised(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/promised.c")
+	onOneSeed(t, func(seed uint64) error {
+		c := newPromising(guest, poolsOf(16, 0, 0, 1, 1), sim.Options{Seed: seed})
+		c.begin(2, 20<<10, "await 0")
+		c.begin(0, 20<<10, "stay below 2, post 0, sleep 2000, spread to 2")
+		return c.end()
+	})
+}
+
 // A change elsewhere gives the old and the new jobs of a host no second pool.
 func TestAHostThatStaysAsItWasHasOneCohort(t *testing.T) {
 	t.Parallel()

@@ -115,7 +115,7 @@ func (p *Process) portion(bytes uint64) Portion {
 	return Portion{Victim: Victim{p.table.node.ID, p.PID, bytes}, Bias: Badness(p.table.node, 0, p.groupState.OOMAdjust)}
 }
 
-// Holdings are those of all jobs on this kernel. With costs, open files count too, and a command that is not shared.
+// Holdings are those of all jobs on this kernel. With costs, open files count too, and each process's part of its command.
 func (k *Table) Holdings(costs caps.Costs) Holdings {
 	holders, freeing := k.holders(node.Name{})
 	h, uses := Holdings{Freeing: freeing}, make([][]vm.Use, len(holders))
@@ -125,8 +125,8 @@ func (k *Table) Holdings(costs caps.Costs) Holdings {
 	for i, shared := range vm.Divide(uses, vm.Of(k.node).Held) {
 		p := holders[i]
 		part := p.portion(p.Space.Proportional() + shared + costs.Of(p.Files))
-		if costs != nil && p.atHome() && p.attributes.Command != nil && p.attributes.Command.holders == 1 {
-			part.Bytes += p.attributes.Command.cost()
+		if costs != nil && p.atHome() && p.attributes.Command != nil {
+			part.Bytes += p.attributes.Command.cost() / uint64(max(p.attributes.Command.holders, 1))
 		}
 		h.add(Holding{p.Job, part.Bytes, []Portion{part}, p.quota.Memory, p.quota.cohort})
 	}

@@ -150,6 +150,9 @@ func (t *tenant) hold() {
 	}
 }
 
+// MemoryLimit is the job's, or 0.
+func (p *Process) MemoryLimit() uint64 { return p.quota.Memory }
+
 // PaysToMoveWhole reports that the process would then count for notably more against its job's quota, since the pages that it shares
 // with its forks would be copied.
 func (p *Process) PaysToMoveWhole() bool {

@@ -14,7 +14,7 @@ import (
 // back what it does not use, and is parked and queues again if it grows after all. If all that have memory are then idle or parked, they
 // may be waiting for each other. So the first that is parked gets its whole limit, and what does not fit is a debt (../promise.go).
 
-func init() { codec.Register((*Reservation)(nil)) }
+func init() { codec.Register((*Reservation)(nil), askUnclaimed{}) }
 
 const (
 	// gatheringTime covers the time between one claimant's turning to a new dispatcher, and the last one's.
@@ -197,4 +197,31 @@ func (d *dispatcher) remind(t *node.Task, entries []*entry) {
 		}
 	}
 	_ = t.WakeAt(d.nextReminder)
+}
+
+// IsUnclaimed reports whether this kernel's pool has so many bytes that no job has asked for, or all that it has. It may return ErrWait.
+func IsUnclaimed(t *node.Task, ask *node.Ask, bytes uint64) (bool, error) {
+	pool := t.Node.Pool()
+	return node.Do[bool](t, ask, pool[len(pool)-1], askUnclaimed{Bytes: bytes})
+}
+
+// askUnclaimed is served by a pool's first choice of a dispatcher.
+type askUnclaimed struct {
+	node.Uncounted
+	Bytes uint64
+}
+
+func (r askUnclaimed) Serve(t *node.Task) (any, error) {
+	left := t.Node.PoolSize()
+	wanted := min(r.Bytes, left)
+	if d := part.Of(t.Node).dispatcher; d != nil {
+		for _, e := range d.memory {
+			if e.Standing == dormant {
+				left -= min(left, e.Has)
+			} else {
+				left -= min(left, e.Wants)
+			}
+		}
+	}
+	return wanted <= left, nil
 }

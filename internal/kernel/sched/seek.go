@@ -7,6 +7,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/queue"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
@@ -47,12 +48,17 @@ type seek struct {
 	Load int
 	// Drives says that the process is a driver, which asks its gateway: see driver.go.
 	Drives bool
+	// Limit is the job's on its memory, if the thread could as well stay where it is. Homebound says that a pool has been found
+	// which has set too much aside for others, so that only the anchor's is tried from then on.
+	Limit     uint64
+	Homebound bool
 	// Seen starts with the kernel that asks.
 	Seen []sighting
 
 	reservation node.Name
 	advance     vm.Advance
 	joining     node.Ask
+	claims      node.Ask
 }
 
 type sighting struct {
@@ -86,7 +92,7 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 			}
 		}
 		if !fits {
-			r.Seen, r.advance = append(r.Seen, sighting{n.ID, load}), vm.Advance{}
+			r.Seen, r.advance, r.claims = append(r.Seen, sighting{n.ID, load}), vm.Advance{}, node.Ask{}
 			if next, found := s.choose(r); found && len(r.Seen) <= mostHops {
 				return nil, t.Forward(next)
 			}
@@ -114,6 +120,12 @@ func (r *seek) findRoom(t *node.Task) (bytes uint64, fits bool, err error) {
 	n := t.Node
 	if r.Insist || samePool(n, r.Seen[0].Kernel) {
 		return r.Bytes, r.Insist || r.Bytes < vm.Spare(n), nil
+	}
+	if r.Limit > 0 && !samePool(n, r.Job.Home) { // the job would grow here into what others have been promised
+		if unclaimed, err := queue.IsUnclaimed(t, &r.claims, r.Limit); !unclaimed {
+			r.Homebound = r.Homebound || err == nil
+			return 0, false, err
+		}
 	}
 	bytes = r.Bytes + r.Follows
 	if p := proc.Of(n).Process(r.Process.PID); p != nil {
@@ -160,6 +172,9 @@ func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 		id := node.ID((from + i) % count)
 		if r.Affinity != nil {
 			id = r.Affinity[id]
+		}
+		if r.Homebound && n.PoolOf(id) != n.PoolOf(r.Job.Home) {
+			continue
 		}
 		if !allowed.MayRunOn(n, id) || slices.ContainsFunc(r.Seen, func(s sighting) bool { return s.Kernel == id }) {
 			continue
@@ -249,6 +264,9 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 		r = &seek{
 			Process: p.Address(), Job: p.Job, Join: search.join, Bytes: search.bytes, Insist: insist, Affinity: w.affinity, Needs: t.Needs,
 			Load: w.load, Drives: w.drives, Seen: []sighting{{Kernel: n.ID}}, Follows: follows, Deadline: search.deadline,
+		}
+		if w.load != 0 && !w.drives {
+			r.Limit = p.MemoryLimit()
 		}
 		var found bool
 		if search.first, found = Of(n).choose(r); !found {

@@ -518,6 +518,25 @@ static void grow_afterwards(long mib) {
     CHECK((wait_status(sleeper) | status) == SIGKILL);
 }
 
+/* Small processes fill shared memory on one CPU and end, and its keeper on another never touches it. No process weighs much, but one is killed
+ * before there is so much. */
+static void unowned(long mib) {
+    char *tables[2 * mib];
+    int status = wait_status(CHILD(0, ({
+        int go[2];
+        OK(pipe(go));
+        for (int i = 0; i < 2 * mib; i++) {
+            tables[i] = shared_memory(MIB / 2);
+            CHILD(1, close(go[1]); if (read(go[0], &(char){0}, 1) == 1) memset(tables[i], 1, MIB / 2));
+            OK(madvise(tables[i], MIB / 2, MADV_DONTFORK));
+        }
+        sleep_ms(1000);
+        for (int i = 0, status; i < 2 * mib; i++)
+            if (OK(write(go[1], "", 1)), OK(wait(&status)), status) _exit(7);
+    })));
+    CHECK(status == SIGKILL || status == 7 << 8);
+}
+
 static void *end_at_once(void *unused) { return unused; }
 
 /* A tracer waits for no end of a thread. Each is kept for it, so it is killed before there are so many thousands. */
@@ -541,7 +560,7 @@ int main(int argc, char **argv) {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
-        W(linker), W(many_files), W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse), W(tracees),
+        W(linker), W(many_files), W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse), W(tracees), W(unowned),
         W(move_in), W(steady), W(newcomers), W(grow_meanwhile), W(draw_in), W(draw_back), W(sent_in), W(move_to_copies), W(grow_on_less), W(grow_afterwards),
     };
     find_cpus();

@@ -43,6 +43,20 @@ static void hog(void) {
     DIES(child, SIGKILL);
 }
 
+/* Six workers compute for a while. It checks whether any of them has been on a CPU from the first that is foreign. */
+static void spread(int foreign, int may) {
+    for (int i = 0; i < 6; i++)
+        if (OK(fork()) == 0) {
+            int strayed = 0;
+            for (volatile long n = 0; n < 1500000; n++)
+                if (n % 100000 == 0) strayed |= sched_getcpu() >= foreign;
+            _exit(strayed);
+        }
+    int any = 0;
+    for (int status; wait(&status) > 0;) any |= status != 0;
+    CHECK_EQ(any, may);
+}
+
 static void say_ok(int) { write(1, "ok\n", 3), _exit(0); }
 
 int main(int argc, char **argv) {
@@ -57,6 +71,8 @@ int main(int argc, char **argv) {
         else if (sscanf(argv[i], "fork %ld", &n) == 1) EXITS(CHILD(sched_getcpu(), fill(n); sleep_ms(100)), 0);
         else if (sscanf(argv[i], "write %ld", &n) == 1) write_file(n);
         else if (sscanf(argv[i], "read %ld", &n) == 1) read_at_once(n);
+        else if (sscanf(argv[i], "stay below %ld", &n) == 1) spread(n, 0);
+        else if (sscanf(argv[i], "spread to %ld", &n) == 1) spread(n, 1);
         else if (!strcmp(argv[i], "hog")) hog();
         else if (!strcmp(argv[i], "handle")) signal(SIGINT, say_ok), signal(SIGTERM, say_ok);
         else if (sscanf(argv[i], "post %ld", &n) == 1) OK(mkdir((char[]){'/', 't', 'm', 'p', '/', 'a' + n, 0}, 0700));
