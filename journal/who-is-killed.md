@@ -1,13 +1,13 @@
 # Who is killed, while hosts change
 
-This is a design. Only the steps that say so are built. It comes from reading the code of c3ad71be and the reports below, and from [a model](../spec/promises/model.go). No option has been timed.
+The steps say what is built of this design. It came from reading the code of c3ad71be and the reports below, and from [a model](../spec/promises/model.go). No option has been timed.
 
 ## The problem
 Models that tested c3ad71be found sixteen ways in which a guest dies, or waits for good, for memory or disk that it had a right to. Nine need no fault.
 Earlier rounds had more of the kind, and one fix led to the next: [p1](bugs/p1-lost-host-kills-guests.md), then [n3](bugs/n3-debt-outlives-the-fault.md), then [aa2](bugs/aa2-small-job-kills-a-guest-after-a-host-leaves.md);
 [K63](bugs/K63-guest-is-killed-for-anothers-files.md), then [aw1](bugs/aw1-guest-is-still-killed-for-anothers-files.md), [bc5](bugs/bc5-guest-is-killed-as-room-comes-back.md), [bi2](bugs/bi2-moved-chip-never-kills-a-hog.md) and [bu1](bugs/bu1-guest-is-killed-as-its-log-gets-long.md).
 
-They have one shape. **The code kills when room is short, unless it finds an excuse.** `borrower.conclude` tries four: `withoutMargins`, strangers over a sixteenth, an `assurance`, and `Excused`. The saver has `wronged`, `excused` and `reprieved`.
+They have one shape. **The code killed when room was short, unless it found an excuse.** `borrower.conclude` tried four: `withoutMargins`, strangers over a sixteenth, an `assurance`, and `Excused`. The saver has `wronged`, `excused` and `reprieved`.
 Each excuse is a guess at what would have been with no fault, made from what some kernel held at some moment. Where the guess is wrong, the default is a kill.
 
 Beneath that, one figure, the pool, answers two questions: how much a guest *may* have, and how much the host beneath it *has*. A fault changes only the second. And the queue's reservations are a third figure, of which the killer has never heard.
@@ -21,20 +21,21 @@ So a kill needs a proof, and the default is to wait.
 
 | to | the promise | it counts |
 |---|---|---|
-| a job with `--memory`, once it has started | its limit, or the pool's size if that is less, wherever its processes run | in the pool of its anchor, for what it holds, up to what is set aside for it now |
+| a job with `--memory`, once it has started | its limit, or the pool's size if that is less, wherever its processes run | in the pool of its anchor, for what it holds there. What it holds beyond its limit counts as with no limit |
 | the other jobs | together, each pool of the hosts under which they began, or of any later hosts. Files, and jobs with limits, may take all but an eighth of that | in the pool of the kernel that has the page |
 
-Jobs that began under one version of the hosts are a *cohort*. A job's `Account` carries that version, so forks, threads and moves keep it. Only its own cohort counts against a job.
-A job is *beyond its promise* on a kernel if its cohort is over that kernel's pool in every version since its own. This is a function of bytes in use and of the list of versions. It has no margin, no allowance and no memory of what anybody held.
+Jobs that began under one version of the hosts are a *cohort*. A job's `Quota` carries that version, so forks, threads and moves keep it. Only its own cohort counts against a job.
+A job is *beyond its promise* in a pool if, for every version since its own, its cohort holds more there than all the pools of that version that had one of those kernels. So is a job with a process that holds more on one kernel than the largest of them.
+Cohorts between which nothing changed for those kernels count as one. This is a function of bytes in use and of the list of versions. It has no margin, no allowance and no memory of what anybody held.
 With no change of hosts there is one cohort and one version, and it is today's test. The victim is the largest process of the largest job that is beyond its promise.
 
-A move may not make its cohort overfill a pool of any of those versions. It gets `EAGAIN`, as it would have with no change.
+Files go into debt only within the sum of the living cohorts' promises, or within an eighth of the pool.
 
 **B. A fault changes no pool.** Pools follow the members, and not where kernels run. A kernel on a stand-in goes on borrowing from its own pool.
 
 **C. What does not fit.** A kernel whose pool is dry, and that finds nobody beyond a promise, takes what it needs as a debt. The host puts the excess in its file of pages, as it does today.
 A host with no disk for that tells its kernels so in each window, as it tells them of a short disk. Threads that would grow then wait, and all others run, so they can end and free memory.
-It says that only while it has a stand-in or a debt. Otherwise its pool fits it, and a hog must get as far as its kill.
+It says that only while its machines hold over three quarters of its memory, which takes a stand-in or a debt. Otherwise its pool fits it, and a hog must get as far as its kill.
 
 **D. A wait is for something outside the chip.** That is a host, a disk, or the end of a job that is within its promise, and `status` names it. Whatever the chip can do itself, it does:
 a kernel goes home if it or its stand-in's guests wait, though its home is slow or it cannot be saved. A job that others wait for keeps only what it uses.
@@ -45,6 +46,17 @@ Room that other programs have taken, and memory that strangers and heirs hold, c
 
 This was first drawn with a fixed part of the disk and of the memory for each kernel's log. That fails both ways. A guest that lived on a host's slack would be killed as soon as a fault took the slack.
 And where guests' files have filled the disk, a log within its part would wait for ever. What is left is that the logs and files which a disk inherits from a lost host do count against its own guests.
+
+## Where the code corrected the design
+| first drawn | built | why |
+|---|---|---|
+| A cohort is judged in each old pool, whose kernels are all asked, and moves are checked against those | It is judged in the present pool, against the sum of the old ones | A kill would have waited for other hosts, and each move within a pool would have needed a count of every page. The sum is what a cohort can truly bring. It is too kind to an old hog on a new host, so one process is also held to the largest old pool |
+| One cohort for each version | Versions that differ only elsewhere count as one | Any change would have given every host a second pool, which is n3 |
+| Small jobs always have their eighth | It lapses once what no process holds passes all that the pool has ever promised | Small processes filled shared memory that only another kernel's process kept, without end. With commands that they shared, 49 lived where 13 fit. Those are now divided among their holders |
+| The first parked job gets its limit when all others are dormant | Only when they are idle | A job that computes is dormant after five minutes. Two long builds that do not fit would have shared the disk |
+| `leader.standStill` goes | It stays, and the brake is for the kernels that are at home | It also offers the kernel to hosts that have room |
+| The queue's cores follow the stand-ins | They follow the members | It was all that was left of `Away`, and only a matter of speed during a fault |
+| Old versions go when no job has them | All are kept | That needs a census of the chip. A version is two numbers for each kernel, in each checkpoint, and only a change of hosts makes one |
 
 ## Options that lose
 | option | why |
@@ -67,9 +79,11 @@ Both exist now, and already guard a kernel whose instance alone has died, which 
 ## What it costs
 - A host can hold one pool for each cohort that is alive, and one for its part of a lost host's. The rest is on the disk, and slow. Each cohort is bounded, so no hog grows without end.
 - With no such disk, jobs that together were promised more than is left can all wait, until there is a disk or a host, or somebody ends one. Today one of them is killed. That is the price of "no guest dies of a fault".
-- Two jobs with limits whose workers are pinned to each other's diskless hosts can wait for each other, with no fault. The balancer must not bring that about (step 5).
+- Two jobs with limits whose workers are pinned to each other's diskless hosts can wait for each other, with no fault. The balancer avoids that (step 5), but a job that starts on a host after the other's workers have come is not held back for them.
 - A small job with no limit can now be the victim beside a large one that has a limit, once such jobs have used their eighth.
-- Each kernel keeps the pools of every version that has a living job. An old version goes when a census finds none.
+- Each kernel keeps the pools of every version.
+- A hog gets the whole pool and up to a margin on each kernel, where it got seven eighths.
+- A kernel in debt gets a margin at a time, each for three passes through its pool, in which all drop their copies. A refusal takes three passes too, where it took two.
 
 ## Which part ends which bug
 | bug | what happens | part | step |
@@ -102,46 +116,33 @@ Each lands alone, with its test, and leaves the chip no worse.
 | step | what comes | what goes |
 |--:|---|---|
 | 0 | **Built.** Room is counted in one unit. The pools are told every 5 s, whatever they are. Margins follow the share | `told.Equal(founded)` |
-| 1 | The simulation below, with today's failures listed as expected | |
-| 2 | First the brake of C, since all that follows makes debts: an input that says the host can take no more pages, heeded in `AwaitSolvency`. Then `Holding` says what the job's limit is. A pure function, `beyondPromise`, in a file of its own, picks the victims. With none, `conclude` calls `Overdraw` for what is wanted. `keptFromFiles`, `MostBuffered`, `MostOutput` and `UnderWay` follow `ShareOf` | `withoutMargins`; a kill for a margin |
-| 3 | `Account` has the version of its birth, and `Node` the list of versions. The last pass before a kill asks every kernel that shares a pool with this one in any of them, for bytes by cohort. `Advance` checks a move against them | `assurance`, `Excused` in three packages, and the limit of `Overdraw`. `Pardon` becomes the eighth that A leaves |
-| 4 | A dormant job has what it uses, and is reminded like any other. If all that have memory are dormant or parked, the first that is parked gets its whole limit, and the excess is a debt. Without that, and so before step 2, a job that wants its peak again would hang a pipeline | `Reservation.peak` as the amount |
-| 5 | Long calls wait between pieces while their job is parked. The balancer keeps a job with a limit in its anchor's pool, unless another's dispatcher has room that nobody has claimed | |
-| 6 | Pools that follow only the members. Where kernels run is still told, for the queue's cores alone, and makes no version | `IsStranger`, `LeftBehind`, `ownPool`, `Crowded`, `crowdedGap`, the `away` of `poolsOn`, and `leader.standStill` for a kernel that is loaded |
+| 1 | **Built in part.** [The simulation](#the-simulation) | |
+| 2 | **Built.** The brake of C (`vm/brake.go`), and `judge` (`kernel/promise.go`), which picks the victims. With none the kernel goes into debt. `keptFromFiles` follows `ShareOf`. Not built: `MostBuffered`, `MostOutput` and `UnderWay` still go by the first share | `withoutMargins`; a kill for a margin |
+| 3 | **Built.** A job's `Quota` has the version of its birth, and `Node` the list of versions (`node/promise.go`). No other pool is asked, and no move is checked: see below | `assurance`, `Excused` in three packages, `Pardon`, and the limit of `Overdraw` |
+| 4 | **Built** ([nb2](bugs/nb2-an-idle-job-keeps-its-peak-and-the-queue-hangs.md)). An idle job has what it uses, and is reminded like any other. If all that have memory are idle or parked, the first that is parked gets its whole limit, and the excess is a debt | `Reservation.peak` as the amount, but for a job that computes |
+| 5 | **Built.** A long `read` and `MAP_POPULATE` wait between pieces while their job is parked. A search of the balancer's takes a job with a limit out of its anchor's pool only if the other has that much unclaimed. That is a look and no claim, and moves by invitation make none | |
+| 6 | **Built.** Pools follow only the members. Where kernels run is not told at all | `IsStranger`, `LeftBehind`, `ownPool`, `crowdedGap`, `Pools.Away`, and `standIns` of the controller |
 | 7 | **Built** ([ma2](bugs/ma2-unsaved-kernel-is-never-handed-back.md)). A hand-back that needs no checkpoint: the own instance replays as a warm standby. `FileCensus.Saved` fails for a hopeless checkpoint. Not built: the way home for a host that ails, and any change to `replaceDamaged` | the wait for `v.wanted` |
 | 8 | **Built** ([qa5](bugs/qa5-a-log-fills-other-hosts-disks.md), [model](../spec/room/model.go)). A backup claims `Logs` as its log grows, with an offer or without, and says that it starves. `tidyJournal` rewrites only what fits. Not built: a seat that drops its log in order to start, which would make a bad disk of a good one | `waitsForRoom` as a condition of `overfull` |
 | 9 | **Built** for memory ([ma1](bugs/ma1-a-lost-host-kills-an-unsaved-guest.md)). `burdenOf` says from one reading whether a log is to blame. Any other shortage slows the mail. On the disk, blame is still by `wronged` | `overweight` by `Fits` |
 | 10 | **Built** ([ma3](bugs/ma3-five-seats-need-six-copies.md)). Backups pledge the room for a checkpoint and its spare copy, and the leader then counts only the seats on its own disk. Files are claimed for as before | `room.seats` as the only factor |
 
 Steps 2 to 6 are of the kernel, and 7 to 10 of replication, so two can work at once. Steps 2, 3 and 6 change what a replay does, and 8 changes a frame.
-An archive has no living process, so it needs no cohorts. Step 6 ends "a guest that wants more of a host that is full from standing in waits", wherever there is a disk:
-`TestAWaitForALostHostsMemoryIsShown` must then take the disk away, and `TestPoolsThatComeBack` must change members and not stand-ins.
+An archive has no living process, so it needs no cohorts.
 
 ## The model
-[spec/promises](../spec/promises/model.go) has A to C, for two jobs on three unequal hosts, with a silence at any time and two changes. It holds, and finds each of eight wrong variants within six steps. Five stand for today's code.
+[spec/promises](../spec/promises/model.go) has A to C, for two jobs on three unequal hosts, with a silence at any time and two changes. It holds, and finds each of eight wrong variants within six steps. Five stand for 0.4.0.
 For jobs with no limit its judge is close to the rule itself, so what it shows is that the parts agree: the choice of the victim, moves, limits beside cohorts, and that no hog is spared.
-It takes a kernel's knowledge of the others as instant, and has no files, no eighth that is kept for small jobs, and no logs. Step 3 should extend `spec/allowance` with a pass that meets a new version. Steps 8 and 10 have [their own](../spec/room/model.go).
+It takes a kernel's knowledge of the others as instant, and has no files, no eighth that is kept for small jobs, and no logs. It has the rule as first drawn, which is stricter than the sum that is built. A pass that meets a new version proves nothing and is made again, as in `spec/allowance`. Steps 8 and 10 have [their own](../spec/room/model.go).
 
 ## The simulation
-It belongs in internal/kernel, on `sim.Chip`, with real kernels and real replication. Today the tests of pools send `Regroup` by hand, and those of disks run toys, so no test has both.
+`TestWhatFittedLives` (internal/kernel) has real kernels and real replication. A seed draws:
+- six kernels on up to four hosts, which differ by up to eight times, and one to three changes to other such hosts;
+- jobs whose peaks come to between 73 and 100% of each pool, at first and after some of the changes. Half have limits. They take, free, fork, move, write a file, and read much in one call;
+- a hog that is older than all the changes, and one that is newer;
+- in every other seed, instances that fail, and the rest of `Chaos`.
 
-**What the simulator lacks:** a memory and a disk of its own size for each host, and a file of pages that may be refused; a real `Usurped`; and the controller. For that, `poolsOn` and the decision of `keepPools` become functions with no I/O, and each simulated host runs them on what it has heard.
+Every job must end well and find its bytes, both hogs must be killed, and in the end no debt is left and each pool has just its shares. A load fits by construction, so there is no run without faults to compare with.
+`TestPromisesAreKept`, `TestIdleJobsHoldUpNobody` and `TestAHostThatCanTakeNoMorePagesBrakes` are fixed scripts on the same harness.
 
-**A seed draws**
-- 3 to 6 hosts whose memories differ by up to sixteen times, 2 to 4 kernels for each, and 3 or 5 seats. A disk is ample, too small to save the largest guest, or of no use for pages.
-- A script for each job: take, free, fork, move, share a heap, read a stream, read much in one call, sleep, or feed another job. Half have limits. The sum is 50 to 100% of each pool, and most seeds are over 90%. One seed in four has a hog.
-- Faults: a host or an instance is killed, paused, cut off one way or slowed, the presiding one most often. Hosts are added, removed and replaced by smaller ones, weights change, and another program fills a disk.
-
-**Each seed runs twice.** The first run has no fault and no change. Jobs are pinned, and their steps wait for each other in an order that the seed fixes, so that a fault cannot change what is held at once. A job that begins after a change is drawn to fit the new hosts.
-
-| check | when |
-|---|---|
-| A job that lived in the first run lives in the second, gets no `ENOMEM` or `ENOSPC`, and finds its bytes | at its end |
-| No job is killed within its limit, in either run, and every hog is killed | at its end |
-| No host holds more than its memory and its file. No write finds a disk full, unless another program filled it | after each step |
-| A pool's allowances less its debts add up to its shares | after each step |
-| Whatever has waited 10 s is named in `status`, with a cause that is true | each second |
-| Once the faults end and the disks have room, all jobs end, each kernel is at home, the pools are the members', and no debt or claim is left | within a simulated minute |
-
-Each of the sixteen bugs becomes a fixed script on the same harness, and each wrong variant of the model a failpoint that some seed must catch. The harness counts the seeds that reach a debt, a wait, a second cohort and an unsaved hand-back, and fails if any count is 0.
-Shares of 4 to 6 MiB, as in today's tests, should keep a seed to seconds. CI runs a few, and a hunt thousands.
+**Not built:** the test sends the pools itself, so no controller is in it. Its hosts have no size to the replication layer, and its disks are ample, so no seed meets the brake, a hand-back that waits, or part E. The model's wrong variants are no failpoints.
