@@ -37,6 +37,13 @@ type Config struct {
 	Ledgers func() (string, error)
 	// StartKeeper starts a process that calls Keep with a copy of the socket. It is nil if Ledgers is.
 	StartKeeper func(k Keeping, listener *os.File) error
+	// StartFileKeeper is the same for a keeper of files, whose process has FileKeeperCommand as its first argument.
+	StartFileKeeper   func(k Keeping, listener *os.File) error
+	FileKeeperCommand string
+	// IsDown, if it is set, reports whether the chip has been stopped on purpose.
+	IsDown func() bool
+	// Log, if it is set, is told why jobs wait, since they may have no client.
+	Log func(...any)
 	// Linger is for how long a server goes on once no job has its folder, unless many others follow it. If it is 0, a server ends with its last Share.
 	Linger time.Duration
 	// Supervised says that another process takes the place of this one when it dies, though it has no client.
@@ -89,7 +96,11 @@ type Offer struct {
 }
 
 // A Report is something that a server has to say to the user: a Note, or the Failure with which it has stopped.
-type Report struct{ Note, Failure string }
+type Report struct {
+	Note, Failure string
+	// Urgent says that the Note is why the job waits, and so cannot wait for its end.
+	Urgent bool
+}
 
 // Reports is a queue from servers to a client.
 type Reports chan Report
@@ -360,7 +371,7 @@ func (p *Pool) startLocked(folder foldermsg.Folder, top file, mounts *mountTable
 		pool: p, config: p.config, folder: folder, top: top, mounts: mounts, systems: known, life: ctx, stop: stop, dirty: newDirtySet(),
 		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
 		xattrs: map[foldermsg.FileID]image.Xattrs{},
-		locks:  map[foldermsg.Handle]*lockedFile{}, removed: map[foldermsg.Handle]int{},
+		locks:  map[foldermsg.Handle]*lockedFile{},
 	}
 	s.config.Contents = s.config.Contents.ForServer()
 	p.servers[folder] = s
