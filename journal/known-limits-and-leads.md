@@ -294,12 +294,9 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N85 | A revoked key works again after a restore | Not tried. With every store put back or new, nothing that is left knows of the revocation |
 | sa9 | The host appends inside one write of over 16 MiB | The status is now 125. The parts are not gathered ([sa9](bugs/sa9-hosts-append-lands-inside-a-jobs-record.md)) |
 | of8 | On overlayfs with no inotify, a reader misses writes | Fixed ([of8](bugs/of8-on-overlayfs-a-reader-missed-writes.md)) |
-<<<<<<< HEAD
 | N61 | Small forks that the chip moves count their shared pages again against `--memory` | not tried. Crediting what a fork has brought would let it write those pages unseen, and keeping all such forks' pages behind would slow every subshell |
 | N62 | A process that moves is killed if its room has gone and no kernel can hold it | by reading only: the source keeps it, and a kill now needs its cohort to be [beyond its promise](who-is-killed.md) there, as it would have been with no move. Not tried on a chip |
-=======
 | N40 | An open file that the host renames while there is no server | Fixed, unless the keeper is lost too or the chip is down ([ra6](bugs/ra6-rotated-log-loses-lines-through-a-killed-server.md)) |
 | N41 | A removed open file gives `ESTALE` or 125 after a lost server | Fixed likewise ([ra5](bugs/ra5-file-that-was-only-read-fails-the-job.md)) |
 | N51 | `EIO` for a sound file as the hosts' disks go | Fixed ([ra8](bugs/ra8-connect-job-gets-eio-as-the-hosts-disks-go.md)) |
 | N53 | A killed server makes conflicts of writes to different bytes | Fixed, but for a death in the middle of a write ([ra7](bugs/ra7-writers-of-different-bytes-fail-through-a-killed-server.md)) |
->>>>>>> main
