@@ -263,7 +263,6 @@ These were seen or suspected by the models that tested c3ad71be and those fixes:
 - With `--cwd` in an image or `/tmp`, `./prog` runs the host's riscv64 file of that name.
 - `top -bn1` ends with 1 and no word. A job of three SQLite writers had not ended after 95 to 215 s on crowded cores.
 - If a follower dies at an upgrade's commit, the leader ignores Ctrl-C until TCP gives up. Carried changes that belong to no job have no owner.
-- A `down` that is suspended while the kernels rest holds them still for up to five minutes.
 - If a leftover's subfolder is moved while the chip is down, the next job in its parent takes 12 s.
 
 ## Left by the work for speed in 0.5.0
@@ -299,6 +298,8 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N34 | A replay overwrites an unseen program's zeros, with status 0 | Tried and failed: 125 there fails plain losses of power ([s12](bugs/s12-replay-undoes-the-hosts-edit.md)) |
 | N55 | A lease fails the host's non-blocking `open` | Tried and failed: to assume a writer breaks merging and caching ([aq7](bugs/aq7-hosts-nonblocking-open-fails.md)) |
 | N35 | A set clock moves a folder's times | Not tried: a refusal would only put the same answer off ([bd2](bugs/bd2-fault-moves-times-under-make.md)) |
+| N61 | Small forks that the chip moves count their shared pages again against `--memory` | not tried. Crediting what a fork has brought would let it write those pages unseen, and keeping all such forks' pages behind would slow every subshell |
+| N62 | A process that moves is killed if its room has gone and no kernel can hold it | by reading only: the source keeps it, and a kill now needs its cohort to be [beyond its promise](who-is-killed.md) there, as it would have been with no move. Not tried on a chip |
 | N40 | An open file that the host renames while there is no server | Fixed, unless the keeper is lost too or the chip is down ([ra6](bugs/ra6-rotated-log-loses-lines-through-a-killed-server.md)) |
 | N41 | A removed open file gives `ESTALE` or 125 after a lost server | Fixed likewise ([ra5](bugs/ra5-file-that-was-only-read-fails-the-job.md)) |
 | N51 | `EIO` for a sound file as the hosts' disks go | Fixed ([ra8](bugs/ra8-connect-job-gets-eio-as-the-hosts-disks-go.md)) |
