@@ -304,3 +304,5 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N41 | A removed open file gives `ESTALE` or 125 after a lost server | Fixed likewise ([ra5](bugs/ra5-file-that-was-only-read-fails-the-job.md)) |
 | N51 | `EIO` for a sound file as the hosts' disks go | Fixed ([ra8](bugs/ra8-connect-job-gets-eio-as-the-hosts-disks-go.md)) |
 | N53 | A killed server makes conflicts of writes to different bytes | Fixed, but for a death in the middle of a write ([ra7](bugs/ra7-writers-of-different-bytes-fail-through-a-killed-server.md)) |
+| N124 | a test accepted mode 2555 for 555 in every case | fixed: only below a set-gid directory |
+| N112 | promises that were narrowed with no word | those that still hold have their line under 0.4.0 in CHANGELOG.md |

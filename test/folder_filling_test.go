@@ -101,7 +101,11 @@ func TestAJobMovesOnlyItsOwnReadOnlyDirectoryToAnotherParent(t *testing.T) {
 		onHost(t, dir, "mkdir to; mkdir -m 555 shut")
 		const job = "mkdir -m 555 own filled; mv own to; fails mv shut to; fails mv shut filled; mv to/own filled; mv shut still"
 		run(t, bind(temporaryMachine(t).command(t, job, "--dir", dir)))
-		expect(t, "the read-only directories", onHost(t, dir, "find . -perm 555 -o -perm 2555 | sort | xargs"), "./filled ./filled/own ./still\n")
+		mode := "555"
+		if must(os.Stat(dir))(t).Mode()&os.ModeSetgid != 0 { // which new directories inherit
+			mode = "2555"
+		}
+		expect(t, "the read-only directories", onHost(t, dir, "find . -perm "+mode+" | sort | xargs"), "./filled ./filled/own ./still\n")
 	})
 }
 
