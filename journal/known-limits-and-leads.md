@@ -306,3 +306,4 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N53 | A killed server makes conflicts of writes to different bytes | Fixed, but for a death in the middle of a write ([ra7](bugs/ra7-writers-of-different-bytes-fail-through-a-killed-server.md)) |
 | N124 | a test accepted mode 2555 for 555 in every case | fixed: only below a set-gid directory |
 | N112 | promises that were narrowed with no word | those that still hold have their line under 0.4.0 in CHANGELOG.md |
+| N123 | the recorder no longer judged that both versions of a conflict are kept | fixed: experiments/recorder is the stricter one that a model wrote to test c3ad71be. At dd95783c it made 25,547 assertions under 123 faults, and only ra6 failed |
