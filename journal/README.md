@@ -239,6 +239,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [audit-of-volumes-and-five-seats.md](audit-of-volumes-and-five-seats.md): the audit of volumes, two lost hosts, the queue and the network.
 - [audit-of-freeing.md](audit-of-freeing.md): the freeing of files under old disks and losses of power; a write that a hard link hid.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
+- [the-target-under-faults.md](the-target-under-faults.md): 128 GiB, a million files and a roll on ten hosts that fail, and the full day under faults on one.
 - [the-time-of-the-tests.md](the-time-of-the-tests.md): what runs beside what in `test.sh`, and why the real chips still run alone.
 - [steady-tests.md](steady-tests.md): the runner and the hunt, and every run on the way.
 - [changed-tests-of-0.4.md](changed-tests-of-0.4.md): an independent reading of the tests that were replaced, and of the open bugs' proofs.
