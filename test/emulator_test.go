@@ -90,6 +90,10 @@ var emulatorScripts = map[string]string{
 	"a limit on CPU time": `exec 2>/dev/null; ulimit -c 0; (ulimit -St 1; $Q $P/static spin); echo $?`,
 	"a sysroot above a link": `mkdir -p disk/build {disk/,}root/etc; ln -s disk/build .; echo right >disk/root/etc/which; echo wrong >root/etc/which
 		cd build; $Q -L ../root $P/static cat /etc/which`,
+	"process groups and sessions": `all() { for calls in setpgid setsid excursion 'setpgid setsid'; do "$@" $Q $P/static leads $calls leads; done; }
+		all env; all perl -e 'setpgrp; exec @ARGV'; all setsid -w; ROOKERY_CHAOS=1 all env`,
+	"signals after a change of group": `exec 2>/dev/null; mkfifo up
+		for call in cwd setpgid setsid; do env --block-signal=HUP $Q $P/static $call sigwait >up & { grep -qm1 wait; kill -HUP $!; cat; } <up; wait; done`,
 	"groups":  `[ $UID != 0 ] || as='setpriv --groups 77,78'; $as $Q $P/static ids groups`,
 	"streams": `echo in | $Q $P/static read 0 print 2 error 2>err; $Q $P/static read 0 <err`,
 }

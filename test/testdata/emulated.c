@@ -64,6 +64,10 @@ int main(int argc, char **argv) {
         else if (IS("cwd")) puts(getcwd(NULL, 0));
         else if (IS("ids")) printf("%d %d\n", getuid(), getgid());
         else if (IS("pid")) printf("%d\n", getpid());
+        else if (IS("leads")) printf("%d %d %d\n", getpgrp() == getpid(), getsid(0) == getpid(), getpgrp() > 1 && getsid(0) > 1);
+        else if (IS("setpgid")) tell(setpgid(0, 0));
+        else if (IS("setsid")) tell(setsid());
+        else if (IS("excursion")) { pid_t home = getpgrp(); tell(setpgid(0, 0)), tell(setpgid(0, home)), tell(kill(0, 0)); }
         else if (IS("exec")) tell(execvp(*next, next)), exit(98);
         else if (IS("contain")) contain();
         else if (IS("no-new-privs")) prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);

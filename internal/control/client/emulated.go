@@ -27,6 +27,10 @@ func (s *session) prepareEmulated(ctx context.Context) (err error) {
 	s.descriptors = sharedDescriptors(s.job.Emulated.Descriptors)
 	s.start.Emulated.HostMachine = uint16(map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64}[runtime.GOARCH])
 	s.start.Emulated.HostPID, s.start.Emulated.OwnTools = int32(os.Getpid()), s.chip.ImageName == "" || isForRISCV("/bin/sh")
+	session, _ := unix.Getsid(0) // which fails only for another process
+	// A seed gives the same run from a shell, which makes a group for each command, as under a harness.
+	s.start.Emulated.Follows.Group = unix.Getpgrp() != os.Getpid() || s.job.Chaos != nil
+	s.start.Emulated.Follows.Session = session != os.Getpid() || s.job.Chaos != nil
 	if s.start.Emulated.CPU == 0 {
 		s.start.Emulated.CPU = s.chip.EmulatorsCPU()
 	}

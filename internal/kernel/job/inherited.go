@@ -182,7 +182,7 @@ func (h *hostCall) step(t *node.Task) error {
 	}
 	switch {
 	case h.result != nil:
-	case h.withdrawn || j.client == nil || j.client.peer != j.starter:
+	case h.withdrawn || j.client == nil || j.client.peer != j.starter || j.needsNoAnswers(t):
 		in.calls = slices.DeleteFunc(in.calls, func(other *hostCall) bool { return other == h })
 		h.result = &message.DescriptorResult{Errno: abi.EIO}
 		return nil

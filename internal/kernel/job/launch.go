@@ -94,7 +94,7 @@ func (l *launch) step(t *node.Task, j *job) (*proc.Root, *message.Refused, error
 			continue
 		}
 		if err == nil {
-			terminal.Assign(t.Node, p.Terminal, root.PID)
+			terminal.Assign(t.Node, p.Terminal, root.Session, root.Group)
 		}
 		return root, nil, err
 	}
@@ -175,6 +175,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 		l.program.Env, l.program.Limits, l.program.Ignored = start.Env, e.Limits, e.Ignored
 		l.program.CPU, l.program.Blocked = e.CPU.Complete(), e.Blocked
 		l.program.HostMachine, l.program.HostPID = e.HostMachine, e.HostPID
+		l.program.Follows = e.Follows
 	}
 	if l.program.Chaos, l.program.Jostled = start.Chaos, start.Jostle; !start.Input.Regular {
 		j.streams.stdin.activity.Outside = node.AwaitsInput

@@ -30,7 +30,7 @@ type signalling struct {
 	ask     node.Ask
 	lookout lookout
 
-	stopped, continued node.Ask
+	finding, following, stopped, continued node.Ask
 }
 
 func (s *signalling) Serve(t *node.Task) (any, error) {
@@ -47,11 +47,7 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 			j.reservation.Reprieve()
 		}
 		j.terminated = j.terminated || ending(s.Signal) == abi.SIGTERM && !s.Group
-		send := proc.Kill
-		if s.Group {
-			send = proc.SignalGroup
-		}
-		if err := send(t, &s.ask, j.root.PID, abi.SigInfo{Signal: abi.Signal(s.Number), Code: abi.SI_KERNEL}, nil); err == node.ErrWait {
+		if err := s.send(t); err == node.ErrWait {
 			return nil, err
 		}
 	}
@@ -76,10 +72,29 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
+// send gives a signal for the job's group to the one that its first process has gone to as well: it may have been sent to the command's pid.
+func (s *signalling) send(t *node.Task) error {
+	root, info := s.job.root, abi.SigInfo{Signal: abi.Signal(s.Number), Code: abi.SI_KERNEL}
+	if !s.Group {
+		return proc.Kill(t, &s.ask, root.PID, info, nil)
+	}
+	if err := proc.SignalGroup(t, &s.ask, root.Group, info, nil); err == node.ErrWait {
+		return err
+	}
+	group, err := root.PresentGroup(t, &s.finding)
+	if err != nil || group == root.Group {
+		return err
+	}
+	return proc.SignalGroup(t, &s.following, group, info, nil)
+}
+
 // continueStopped lets the job take the signals that wait for it. On Linux the user's shell would have taken the terminal
 // back when the job stopped. Here nothing else would ever answer a key.
 func (s *signalling) continueStopped(t *node.Task) error {
-	group := s.job.root.PID
+	group, err := s.job.root.PresentGroup(t, &s.finding)
+	if err != nil {
+		return err
+	}
 	if stopped, err := proc.AnyStopped(t, &s.stopped, group); !stopped {
 		return err
 	}
@@ -105,6 +120,7 @@ type stop struct {
 	grace    int64 // what is left of it
 	warned   bool
 	kill     proc.Tally
+	killedAt int64
 	finished bool
 }
 
@@ -128,6 +144,19 @@ func (j *job) sweep(n *node.Node) {
 }
 
 func (j *job) isBeingStopped() bool { return j.stopping != nil && !j.stopping.finished }
+
+// needsNoAnswers reports whether calls that the client has not answered are to fail, so that their threads can end. A guest must not see
+// a writer die before its write lands, so that is only once all have had SIGKILL. If that time is yet to come, the task is woken then.
+func (j *job) needsNoAnswers(t *node.Task) bool {
+	if !j.isBeingStopped() || !j.stopping.kill.Kill {
+		return false
+	}
+	from := j.stopping.killedAt + stopGrace // a client that runs has answered by then, and ended its host's programs
+	if t.Node.Now() < from {
+		_ = t.WakeAt(from)
+	}
+	return t.Node.Now() >= from
+}
 
 // timeOut stops a job that is not ending already.
 func (j *job) timeOut(n *node.Node) {
@@ -183,7 +212,8 @@ func (s *stop) Serve(t *node.Task) (any, error) {
 			}
 			return nil, j.changed.Wait(t)
 		}
-		s.kill = proc.Tally{Job: j.root.Job, Kill: true}
+		s.kill, s.killedAt = proc.Tally{Job: j.root.Job, Kill: true}, t.Node.Now()
+		j.changed.WakeAll()
 	}
 	if j.root != nil {
 		if _, err := s.kill.Serve(t); err != nil {
@@ -206,7 +236,7 @@ type warning struct {
 func (w *warning) Serve(t *node.Task) (any, error) {
 	j := w.stop.job
 	if j.stage <= draining { // later the number may be another's
-		w.warn(t.Node, j.root.PID)
+		w.warn(t.Node, j.root.Group)
 	}
 	for w.stop.grace > 0 {
 		now, before, err := w.lookout.look(t, j, false)

@@ -54,10 +54,13 @@ func NewPIDs(n *node.Node, job node.Name, by *cred.Credentials) (Held, error) {
 }
 
 // NewJobsPIDs makes one in which a job is to begin, with an init that is outside it, and gives its first process a number.
-func NewJobsPIDs(n *node.Node, job node.Name, init, first, number int32) Held {
+// A session that has another leader gets the number before.
+func NewJobsPIDs(n *node.Node, job node.Name, init, session, first, number int32) Held {
 	made, _ := (*cred.Credentials)(nil).NewPIDs(NewID(n, cred.PIDKind))
-	table := &pidTable{
-		pids: []int32{init, first}, skipped: number - InitNumber - 1, next: 2, places: map[int32]int{init: 0, first: 1}, tasks: map[int32]bool{first: true},
+	pids := slices.Compact([]int32{init, session, first})
+	table := &pidTable{pids: pids, skipped: number - int32(len(pids)), next: len(pids), places: map[int32]int{}, tasks: map[int32]bool{first: true}}
+	for place, pid := range pids {
+		table.places[pid] = place
 	}
 	return Held{made, (&Record{Namespace: made, Job: job, Private: table}).keep(n)}
 }

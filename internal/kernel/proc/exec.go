@@ -258,6 +258,8 @@ type Program struct {
 	HostMachine uint16
 	// HostPID is as in Settings.
 	HostPID PID
+	// Follows says what it does not lead: see found.
+	Follows struct{ Group, Session bool }
 	// Files becomes the process's, if it starts.
 	Files *caps.Table
 	// Terminal is its controlling terminal, if it has one.
@@ -290,7 +292,7 @@ func (a *Attributes) inherit(program *Program) {
 	}
 }
 
-// Spawn starts the first process of a job on this kernel, as the leader of a new session.
+// Spawn starts the first process of a job on this kernel, in a new session.
 type Spawn struct {
 	exec *Exec
 	cwd  fs.Holding
@@ -323,10 +325,9 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	if *s = (Spawn{}); err != nil {
 		return nil, err
 	}
-	root := &Root{PID: k.newPID(program.HostPID), Job: t.Node.NewName()}
-	a.Group, a.Session = root.PID, root.PID
+	root := k.found(&program)
+	a.Group, a.Session, a.Founder = root.Group, root.Session, root.PID
 	_ = e.describe(a)
-	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: map[PID]bool{root.PID: true}}
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
 	p.directories.cwd = cwd
@@ -355,4 +356,23 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 		p.halt(debug.Halted{TID: root.PID, Signal: int(abi.SIGTRAP)})
 	}
 	return root, nil
+}
+
+// found gives a job's first process its pid, group and session. What it is not to lead has the number of a leader who is outside the chip.
+func (k *Table) found(program *Program) *Root {
+	root := &Root{PID: k.newPID(program.HostPID), Job: k.node.NewName()}
+	root.Group, root.Session = root.PID, root.PID
+	if program.Follows.Session {
+		root.Session = k.newPID(program.HostPID)
+		k.latest.PID, k.forks = root.PID, k.forks-1 // nobody is born
+		k.groups[root.Session] = &group{session: root.Session, roots: map[PID]bool{}, ledFromOutside: true}
+		if k.free(root.Session); program.Follows.Group {
+			root.Group = root.Session
+		}
+	}
+	if root.Group == root.PID {
+		k.groups[root.PID] = &group{session: root.Session, roots: map[PID]bool{}}
+	}
+	k.roots[root.PID], k.groups[root.Group].roots[root.PID] = root, true
+	return root
 }

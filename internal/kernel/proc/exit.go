@@ -200,8 +200,8 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	if err := p.dismissMembers(t, &r.members); err != nil {
 		return err
 	}
-	if a := p.attributes; a.Session == p.PID && a.Terminal != (node.Name{}) {
-		if err := r.hangUp.Do(t, a.Terminal.Home, &terminal.Release{Terminal: a.Terminal, Session: p.PID}); err != nil {
+	if a := p.attributes; (a.Session == p.PID || a.Founder == p.PID) && a.Terminal != (node.Name{}) {
+		if err := r.hangUp.Do(t, a.Terminal.Home, &terminal.Release{Terminal: a.Terminal, Session: a.Session, Leader: p.PID}); err != nil {
 			return err
 		}
 	}
@@ -349,7 +349,10 @@ func (b *bury) Deliver(n *node.Node, _ node.ID) {
 	k.tellWatchers(pid, false)
 	if root := k.roots[pid]; root != nil {
 		delete(k.roots, pid)
-		root.end(b.Report)
+		if root.end(b.Report); root.Session != pid {
+			k.groups[root.Session].ledFromOutside = false
+			k.dropIfEmpty(root.Session)
+		}
 	}
 	k.node.Post(k.node.ID, b.Report)
 }

@@ -23,6 +23,8 @@ func init() {
 type group struct {
 	session PID
 	roots   map[PID]bool
+	// ledFromOutside keeps it, for its members to come back to, until the job's first process has ended.
+	ledFromOutside bool
 	// line keeps the roots as they are during a walk. A parent that ends or leaves must wait for that, and
 	// so is still there to be walked through.
 	line coherence.Line
@@ -69,8 +71,12 @@ func (r *enrol) Serve(t *node.Task) (any, error) {
 }
 
 func (k *Table) unlockGroup(t *node.Task, id PID) {
-	g := k.groups[id]
-	if g.line.Unlock(t); len(g.roots) == 0 && !g.line.Busy() {
+	k.groups[id].line.Unlock(t)
+	k.dropIfEmpty(id)
+}
+
+func (k *Table) dropIfEmpty(id PID) {
+	if g := k.groups[id]; len(g.roots) == 0 && !g.line.Busy() && !g.ledFromOutside {
 		delete(k.groups, id)
 		k.unbind(id)
 	}

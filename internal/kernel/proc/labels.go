@@ -18,7 +18,7 @@ import (
 // isolate puts a job's first process, which is being made, in a PID namespace that shares the chip's Init. It returns the process's number.
 func (p *Process) isolate(a *Attributes, program *Program) PID {
 	n, number := p.table.node, program.Chaos.FirstPID(program.Argv)
-	held := namespace.NewJobsPIDs(n, a.FS.Job.Name(), Init, p.PID, number)
+	held := namespace.NewJobsPIDs(n, a.FS.Job.Name(), Init, a.Session, p.PID, number)
 	a.Credentials, a.FS.PIDs = a.Credentials.In(cred.PIDKind, held.Namespace).OfChild(), held.ID
 	p.directories.namespaces = &namespaceHolds{cred.PIDKind: held.Ticket}
 	p.table.numbered[p.PID] = &numbered{in: held.PIDs, hold: p.directories.namespaces[cred.PIDKind].Copy()}

@@ -352,6 +352,8 @@ func (w *Wait) anyChild(p *Process) bool {
 // Root is the first process of a job, as the kernel that started it sees it.
 type Root struct {
 	PID PID
+	// Membership is the one that it began with.
+	Membership
 	// Job is what the process and all its descendants have as theirs.
 	Job node.Name
 	// Cost is what it and the children that it has waited for have used, once it has ended.
@@ -362,6 +364,18 @@ type Root struct {
 	lead     node.LeadWait
 	ledger   *ledger   // if the job has a quota
 	director *director // if it has a seed
+}
+
+// PresentGroup returns the process's group, or the first if it has gone. Its only error is ErrWait.
+func (r *Root) PresentGroup(t *node.Task, ask *node.Ask) (PID, error) {
+	if r.Session == r.PID { // such a leader cannot move
+		return r.Group, nil
+	}
+	m, err := MembershipOf(t, ask, r.PID)
+	if err == nil || err == node.ErrWait {
+		return m.Group, err
+	}
+	return r.Group, nil
 }
 
 func (r *Root) end(news report) {

@@ -45,7 +45,7 @@ func (h *hostExec) step(c *Call) error {
 		}
 		return t.AwaitSignal()
 	}
-	if err != nil {
+	if err != nil && !h.killed {
 		status = abi.StatusExited(message.CannotExecute)
 		job.Report(c.Node, p.Job, "the host could not run "+p.PeekAttributes().Exe+": "+err.Error())
 	}

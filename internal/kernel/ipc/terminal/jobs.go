@@ -94,7 +94,7 @@ func (op *Control) changeSession(t *node.Task, tty *terminal) error {
 			return abi.EPERM
 		}
 		tty.disown(t.Node)
-		Assign(t.Node, tty.name, op.Caller.PID)
+		Assign(t.Node, tty.name, op.Caller.PID, op.Caller.PID)
 	case !controls:
 		return abi.ENOTTY
 	case op.Command == abi.TIOCNOTTY:
@@ -173,6 +173,8 @@ func (f Forget) Serve(t *node.Task) (any, error) {
 type Release struct {
 	Terminal node.Name
 	Session  int32
+	// Leader differs from that if it has stood in for one who is outside the chip.
+	Leader int32
 
 	signals node.Round
 }
@@ -180,7 +182,7 @@ type Release struct {
 // Serve implements node.Request.
 func (r *Release) Serve(t *node.Task) (any, error) {
 	if tty := part.Of(t.Node).named[r.Terminal]; tty != nil && tty.session == r.Session {
-		if tty.lent && tty.foreground == tty.session { // another group is a command of a shell that has been killed
+		if tty.lent && (tty.foreground == tty.session || tty.foreground == r.Leader) { // another group is a command of a shell that has been killed
 			tty.foreground = 0
 		}
 		switch {

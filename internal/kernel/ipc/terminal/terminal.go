@@ -205,10 +205,10 @@ func HadJobControl(n *node.Node, pairsMaster caps.Cap) bool {
 	return err == nil && d.File().(*master).tty.jobControl
 }
 
-// Assign gives a terminal that is homed on n to a new session.
-func Assign(n *node.Node, name node.Name, leader int32) {
+// Assign gives a terminal that is homed on n to a new session, and a group of that.
+func Assign(n *node.Node, name node.Name, session, foreground int32) {
 	if tty := part.Of(n).named[name]; tty != nil {
-		tty.session, tty.foreground = leader, leader
+		tty.session, tty.foreground = session, foreground
 	}
 }
 
@@ -274,7 +274,7 @@ func (o Open) open(n *node.Node, tty *terminal) (any, error) {
 		if tty.leaderless != 0 {
 			tty.disown(n)
 		}
-		Assign(n, tty.name, o.Session)
+		Assign(n, tty.name, o.Session, o.Session)
 		opened.Adopted = tty.name
 	}
 	return opened, nil

@@ -24,6 +24,8 @@ type Emulated struct {
 	HostMachine uint16
 	// HostPID is the client's own.
 	HostPID int32
+	// Follows says what the client does not lead, and so its program must not.
+	Follows struct{ Group, Session bool }
 	// OwnTools says that the image's tools do not stand in for the host's: those are for riscv64 themselves, or the chip has only its minimal ones.
 	OwnTools bool
 	// Groups are the supplementary ones of the Start's User.
