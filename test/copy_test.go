@@ -1,13 +1,16 @@
 package test
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/storage/hostfile/disktest"
 )
 
@@ -122,4 +125,48 @@ func TestACopyThatTheDiskRefusesReplacesNothing(t *testing.T) {
 	begin(t, on(t, chip, "cp", "j:new", disk.Dir+"/kept")).ends(125, "sync")
 	disk.Mend()
 	expect(t, "the folder", onHost(t, disk.Dir, "ls -A; head -c 100 kept"), "kept\nlost+found\nold\n")
+}
+
+func TestACopyGoesOnWithoutWhatVanishes(t *testing.T) {
+	t.Parallel()
+	const build = `mkdir "tree"; chdir "tree"; sub put { open F, ">$_[0]"; print F $_[1]; close F } put "product$_", "done $_\n" for 1..200; put "../ready", "";
+		for ($n = 0; ; $n++) { mkdir "d$n"; put "d$n/product$_", "temporary\n" for 1..3; put "f$n", "temporary\n"; symlink "f$n", "l$n"; put "log", "x" x 99999;
+			$old = $n - 2; unlink "f$old", "l$old", map "d$old/product$_", 1..3; rmdir "d$old" }`
+	chip, here := up(t, 3), t.TempDir()
+	submit(t, chip, "--name", "j", "--cwd", "/tmp", "perl", "-e", build)
+	host := exec.Command("perl", "-e", build)
+	host.Dir = here
+	begin(t, host)
+	onHost(t, here, "until test -e ready; do sleep 0.1; done")
+	run(t, on(t, chip, "exec", "sh", "-c", "until test -e /tmp/ready; do sleep 0.1; done"))
+	for try := range 5 {
+		name := fmt.Sprint("/copy", try)
+		for _, args := range [][]string{{"j:/tmp/tree", here + name}, {here + "/tree", "j:/tmp" + name}} {
+			if said, err := on(t, chip, "cp", args...).CombinedOutput(); err != nil && !strings.Contains(string(said), "all was copied but") {
+				t.Errorf("cp %v: %v, %s", args, err, said)
+			}
+		}
+		const check = `; cat product* | sort -u | grep -c done; cat d*/* f* 2>/dev/null | grep -v temporary; tr -d x 2>/dev/null <log; ls -A | grep rookery; :`
+		expect(t, "the products on the host", onHost(t, here+name, "exec 2>/dev/null; set +e"+check), "200\n")
+		expect(t, "the products on the chip", run(t, on(t, chip, "exec", "sh", "-c", "exec 2>/dev/null; cd /tmp"+name+check)), "200\n")
+	}
+	begin(t, on(t, chip, "cp", "j:/tmp/none/file", here)).ends(125, "ENOENT")
+}
+
+func TestACopyThatDoesNotFitFailsAlone(t *testing.T) {
+	t.Parallel()
+	need.Root(t)
+	here := t.TempDir()
+	onHost(t, here, "mkdir small; mount -t tmpfs -o size=1m none small; head -c 3M /dev/urandom >large; echo text >little")
+	t.Cleanup(func() { _ = syscall.Unmount(here+"/small", syscall.MNT_DETACH) })
+	chip := up(t, 3)
+	submit(t, chip, "--name", "j", "--dir", here+"/small", "sh", "-c", "until test -e /tmp/end; do sleep 0.1; done")
+	begin(t, on(t, chip, "cp", here+"/large", "j:")).ends(125, "ENOSPC")
+	run(t, on(t, chip, "cp", here+"/little", "j:fits"))
+	onHost(t, here, "cat large >small/full 2>/dev/null || :")
+	begin(t, on(t, chip, "cp", here+"/little", "j:")).ends(125, "ENOSPC")
+	run(t, on(t, chip, "exec", "--in", "j", "true"))
+	run(t, on(t, chip, "exec", "touch", "/tmp/end"))
+	run(t, on(t, chip, "attach", "j"))
+	expect(t, "the folder", onHost(t, here, "ls -A small"), "fits\nfull\n")
 }

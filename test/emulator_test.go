@@ -91,7 +91,8 @@ var emulatorScripts = map[string]string{
 	"a sysroot above a link": `mkdir -p disk/build {disk/,}root/etc; ln -s disk/build .; echo right >disk/root/etc/which; echo wrong >root/etc/which
 		cd build; $Q -L ../root $P/static cat /etc/which`,
 	"process groups and sessions": `all() { for calls in setpgid setsid excursion 'setpgid setsid'; do "$@" $Q $P/static leads $calls leads; done; }
-		all env; all perl -e 'setpgrp; exec @ARGV'; all setsid -w; ROOKERY_CHAOS=1 all env`,
+		follow() { setsid -w sh -c '"$@"; :' sh "$@"; }
+		all follow; all follow perl -e 'setpgrp; exec @ARGV'; all setsid -w; ROOKERY_CHAOS=1 all follow`,
 	"signals after a change of group": `exec 2>/dev/null; mkfifo up
 		for call in cwd setpgid setsid; do env --block-signal=HUP $Q $P/static $call sigwait >up & { grep -qm1 wait; kill -HUP $!; cat; } <up; wait; done`,
 	"groups":  `[ $UID != 0 ] || as='setpriv --groups 77,78'; $as $Q $P/static ids groups`,
@@ -111,6 +112,10 @@ func TestTheEmulatorDoesAsQemu(t *testing.T) {
 	t.Run("with no chip, and one log", func(t *testing.T) { // the host's opens break the command's leases
 		asUnderQemu(t, nil, `export ROOKERY_HOME=$PWD/store; echo >log; until [ -e done ]; do echo >>log; sleep 0.002; done &
 			for i in 1 2 3; do $Q $P/static $(printf 'cat log %.0s' {1..200}) >/dev/null; echo $?; done; : >done; wait`)
+	})
+	t.Run("with no chip, and a test's own folders", func(t *testing.T) {
+		asUnderQemu(t, nil, `unset ROOKERY_HOME XDG_CACHE_HOME; mkdir home; mkdir -m 700 own; mkdir -m 777 open; export HOME=$PWD/home
+			for dir in own open missing; do TMPDIR=$PWD/$dir $Q $P/static env TMPDIR remove $dir; echo $?; done; find`)
 	})
 	t.Run("random changes", func(t *testing.T) { asUnderQemu(t, chip, randomChanges(1, 150)) })
 	t.Run("32 at once", func(t *testing.T) {
@@ -226,4 +231,19 @@ func TestTheEmulatorThroughFaults(t *testing.T) {
 			t.Errorf("after %s it printed %q, and not %q: %v", name, got, want, err)
 		}
 	}
+}
+
+func TestAKillDoesNotWaitForAStoppedEmulator(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "3")
+	// Each program is stopped with its command before it is let go on to a call that only the command can make.
+	got := emulate(t, chip, "rookery-riscv64", `echo text >in; mkfifo pipe; exec 4<>pipe
+		for call in 'print 3 line' 'read 0' 'read 4' 'system /usr/bin/perl'; do
+			$Q $P/static print 1 ready await go $call <in 3>out >>said 2>/dev/null & commands+=" $!"
+		done
+		until [ "$(grep -sc ready said)" = 4 ]; do sleep 0.05; done
+		kill -STOP $commands; : >go; sleep 1
+		timeout 40 rookery kill --all >/dev/null; echo $?; rookery ps | grep -c static
+		kill -CONT $commands; wait`)
+	expect(t, "the status of the kill, and the processes that are left", got, "0\n0\n")
 }

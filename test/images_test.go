@@ -80,3 +80,31 @@ func TestASavedImageHasTheWayToAMount(t *testing.T) {
 	job(smallImage(t), "--mount", outer+":/opt/app/src", "--mount", t.TempDir()+":/opt/app/src/a/b", "--save-image", "mine", "sh", "-c", "test -d /opt/app")
 	expect(t, "the saved image", job("mine", "sh", "-c", "echo /opt/* /opt/*/*"), "/opt/app /opt/*/*\n")
 }
+
+func TestAJobSeesAllThatItsImageHasInRoot(t *testing.T) {
+	t.Parallel()
+	own := rookery(t).With("ROOKERY_HOME", t.TempDir())
+	const look = `cd /root; for name in mark .bashrc .profile build; do ! test -e $name || echo $name; done`
+	chip := upWith(t, own, "--kernels", "3", "--image", smallImage(t))
+	run(t, on(t, chip, "exec", "sh", "-c", ": >/root/mark"))
+	for made, want := range map[string]string{
+		"echo a | tee etc/skel/.bashrc >root/.bashrc":    "mark\n",
+		"echo a >etc/skel/.bashrc; echo b >root/.bashrc": ".bashrc\n",
+		"echo a >root/.profile":                          ".profile\n",
+		"mkdir root/build":                               "build\n",
+	} {
+		dir := smallImage(t)
+		onHost(t, dir, "mkdir -p root etc/skel; "+made)
+		expect(t, made, run(t, on(t, chip, "exec", "--image", dir, "sh", "-c", look)), want)
+	}
+}
+
+func TestAnArchivesFilesInRootAreNotHiddenByAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
+	own, plain, dir, archive := rookery(t).With("ROOKERY_HOME", t.TempDir()), smallImage(t), smallImage(t), t.TempDir()+"/archive"
+	onHost(t, dir, "mkdir -p root/.ssh")
+	old := upWith(t, own, "--kernels", "3", "--image", dir)
+	run(t, on(t, old, "exec", "--image", plain, "sh", "-c", "echo mine >/root/file")) // as each job did up to 0.4.0
+	run(t, on(t, old, "export", archive))
+	expect(t, "the new chip's /root", run(t, on(t, upWith(t, own, "--from", archive), "exec", "cat", "/root/file")), "mine\n")
+}

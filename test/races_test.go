@@ -193,3 +193,11 @@ func TestASeededJobSaysThatOthersHaveChangedItsFiles(t *testing.T) {
 		expect(t, use, emulate(t, chip, "rookery-riscv64", script), want)
 	}
 }
+
+func TestASeedHidesThePaceOfTheStreams(t *testing.T) {
+	t.Parallel()
+	script := `P=` + compile(t, crossCompiler, "testdata/polling.c") + `
+		$Q -chaos 5 $P </dev/null | { sleep 1; wc -c; }
+		: | $Q -chaos 5 $P 2>&1 >/dev/null | grep -c 'may not repeat'`
+	expect(t, "the runs", emulate(t, upWith(t, rookery(t), "--kernels", "3"), "rookery-riscv64", script), "0 unready, 0 short, dated 0\n33554432\n1\n")
+}

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -116,10 +118,40 @@ func furnish() error {
 			return fmt.Errorf("there is no %s: mount /proc and /dev in the chroot", needed)
 		}
 	}
-	if _, err := os.UserCacheDir(); err == nil || os.Getenv(store.HomeVariable) != "" {
+	// A harness sets TMPDIR and HOME for the test, which may remove or examine those folders.
+	if os.Getenv(stateVariable) == "" && suitsAChip(systemsTemporary) {
+		if err := os.Unsetenv("TMPDIR"); err != nil {
+			return err
+		}
+	}
+	if os.Getenv(store.HomeVariable) != "" {
 		return nil
 	}
-	return os.Setenv(store.HomeVariable, filepath.Join(os.TempDir(), fmt.Sprint("rookery.store.", os.Geteuid())))
+	return os.Setenv(store.HomeVariable, usersStore())
+}
+
+const systemsTemporary = "/tmp"
+
+func suitsAChip(dir string) bool {
+	const ampleRoom = 1 << 30
+	var space unix.Statfs_t
+	return unix.Access(dir, unix.W_OK) == nil && !errors.Is(hostfile.CheckPrivate(filepath.Join(dir, "rookery-"+rand.Text())), hostfile.ErrNotPrivate) &&
+		unix.Statfs(dir, &space) == nil && space.Bavail*uint64(space.Bsize) >= ampleRoom
+}
+
+// usersStore is the one that other commands would take, if that exists. It makes none in a home that is not the account's.
+func usersStore() string {
+	cache, err := os.UserCacheDir()
+	if given := filepath.Join(cache, "rookery"); err == nil && store.IsStore(given) {
+		return given
+	}
+	if account, err := user.LookupId(fmt.Sprint(os.Geteuid())); err == nil {
+		own := filepath.Join(account.HomeDir, ".cache")
+		if dir := filepath.Join(own, "rookery"); store.IsStore(dir) && unix.Access(dir, unix.W_OK) == nil || cache == own && unix.Access(account.HomeDir, unix.W_OK) == nil {
+			return dir
+		}
+	}
+	return filepath.Join(os.TempDir(), fmt.Sprint("rookery.store.", os.Geteuid()))
 }
 
 // beginOnOneCore spares a short test the threads and the caches that Go makes for each core that it uses. See journal/drop-in.md.

@@ -165,6 +165,7 @@ func (f *chipFlags) openArchive(path string) (*backup.File, chip.Options, error)
 	opts, err := contents.Options()
 	d := &opts.Description
 	d.Failures, d.WasLarge = 0, false // those were for hosts, which the archive does not have
+	asked.SharesRoot = d.SharesRoot
 	switch {
 	case f.file != "":
 		*d = asked

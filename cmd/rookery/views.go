@@ -110,11 +110,12 @@ A job's PATH is from /job unless it begins with a slash. Write ./ before a name 
 			end(context.Cause(interrupted))
 			stop() // so that a second signal ends the command
 		})
-		notes, err = backup.WithJobFiles(ctx, c, id, func(p *chipfiles.Proxy) error {
+		drafts := chipfiles.NewDraftPrefix()
+		notes, err = backup.WithJobFiles(ctx, c, id, drafts, func(p *chipfiles.Proxy) error {
 			if fromJob != "" {
 				return p.CopyOut(ctx, from, to)
 			}
-			return p.CopyIn(interrupted, from, to)
+			return p.CopyIn(interrupted, from, to, drafts)
 		})
 		if errno, is := errors.AsType[abi.Errno](err); is {
 			return fmt.Errorf("%w (%v)", err, syscall.Errno(errno))

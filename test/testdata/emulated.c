@@ -64,7 +64,8 @@ int main(int argc, char **argv) {
         else if (IS("cwd")) puts(getcwd(NULL, 0));
         else if (IS("ids")) printf("%d %d\n", getuid(), getgid());
         else if (IS("pid")) printf("%d\n", getpid());
-        else if (IS("leads")) printf("%d %d %d\n", getpgrp() == getpid(), getsid(0) == getpid(), getpgrp() > 1 && getsid(0) > 1);
+        else if (IS("leads")) printf("%d %d\n", getpgrp() == getpid(), getsid(0) == getpid());
+        else if (IS("await")) { for (; access(*next, F_OK); usleep(10000)); next++; }
         else if (IS("setpgid")) tell(setpgid(0, 0));
         else if (IS("setsid")) tell(setsid());
         else if (IS("excursion")) { pid_t home = getpgrp(); tell(setpgid(0, 0)), tell(setpgid(0, home)), tell(kill(0, 0)); }

@@ -181,7 +181,7 @@ func (f *File) Options() (opts chip.Options, _ error) {
 	if err := json.Unmarshal(f.header.Chip, &opts.Description); err != nil {
 		return opts, fmt.Errorf("%w: its description of the chip: %v", archive.ErrDamaged, err)
 	}
-	opts.Description.Hosts = nil
+	opts.Description.Hosts, opts.Description.SharesRoot = nil, f.inventory.HasFilesIn("/root")
 	return opts, nil
 }
 

@@ -14,10 +14,10 @@ import (
 )
 
 // WithJobFiles runs the system call proxy among the files of a job, as its user, for as long as use takes.
-// If that has gone well, it returns what the chip has to tell the user, such as that a folder was out of reach.
-func WithJobFiles(ctx context.Context, c *chip.Chip, id message.JobID, use func(*chipfiles.Proxy) error) (notes []string, _ error) {
+// If that has gone well, it returns what the chip has to tell the user, such as that a folder was out of reach. drafts is as in message.Start.
+func WithJobFiles(ctx context.Context, c *chip.Chip, id message.JobID, drafts string, use func(*chipfiles.Proxy) error) (notes []string, _ error) {
 	err := RunProxy(c, nil, use, func(program string, stdin io.Reader, stdout io.Writer) (err error) {
-		notes, err = runForNotes(ctx, c, client.Job{Args: []string{program}, In: id, Copies: true, Cwd: "/", Stdin: stdin, Stdout: stdout})
+		notes, err = runForNotes(ctx, c, client.Job{Args: []string{program}, In: id, Copies: true, Drafts: drafts, Cwd: "/", Stdin: stdin, Stdout: stdout})
 		return err
 	})
 	return notes, err

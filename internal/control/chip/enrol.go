@@ -103,7 +103,7 @@ func (c *Chip) learnMoves(ctx context.Context, r *members.Membership, file []con
 func (c *Chip) adopt(record greeting, name string) (bool, error) {
 	c.Founders, c.ImageName, c.Image = record.Founders, record.ImageName, record.Image
 	c.HostMemory, c.Booted, c.JobBase, c.Weights = record.HostMemory, record.Booted, record.JobBase, record.Weights
-	c.FounderCores, c.WasLarge = record.FounderCores, record.Description.WasLarge
+	c.FounderCores, c.WasLarge, c.SharesRoot = record.FounderCores, record.Description.WasLarge, record.Description.SharesRoot
 	file := c.Hosts
 	c.Hosts, c.Filed, c.Moves = readdressed(record.Description.Hosts, file), record.Filed, record.Moves
 	if len(record.Decrees) > c.Membership().Len() {

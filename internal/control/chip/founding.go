@@ -120,6 +120,7 @@ func newRecord(all []greeting) (record greeting) {
 			record.ImageName, record.Image = g.ImageName, g.Image
 		}
 	}
+	record.Description.SharesRoot = slices.ContainsFunc(all, func(g greeting) bool { return g.Description.SharesRoot })
 	record.Weights = members.Weigh(sizes, "")
 	return record
 }

@@ -14,9 +14,12 @@ const ownBits = 0o777
 // A draft is a copy under a hidden name, beside the file that it is to become.
 type draft struct{ file, name string }
 
-func draftOf(file string) draft {
+// NewDraftPrefix returns a beginning for the names of one copy's drafts, which no other name has.
+func NewDraftPrefix() string { return ".rookery-cp-" + rand.Text()[:13] }
+
+func draftOf(file, prefix string) draft {
 	dir, _ := path.Split(file)
-	return draft{file, dir + ".rookery-cp-" + rand.Text()}
+	return draft{file, dir + prefix + rand.Text()[:13]}
 }
 
 // destination says where a copy goes, as `cp -R` would. A source that ends in "/." stands for its contents.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -30,7 +31,7 @@ func (p *Proxy) isDir(file string) (is bool, _ error) {
 }
 
 // CopyIn copies a file or a tree of the host's to an absolute path of the chip's. If ctx ends, it removes its drafts and fails.
-func (p *Proxy) CopyIn(ctx context.Context, from, to string) error {
+func (p *Proxy) CopyIn(ctx context.Context, from, to, draftPrefix string) error {
 	info, err := os.Lstat(from)
 	if err != nil {
 		return err
@@ -48,17 +49,18 @@ func (p *Proxy) CopyIn(ctx context.Context, from, to string) error {
 		}
 	}
 	// All are listed before any is made, since the copy may be going into the very tree, through a live folder.
-	sources, err := listHost(nil, from, to)
+	gone := newVanishing(from)
+	sources, err := listHost(nil, from, to, gone)
 	if err != nil {
 		return err
 	}
-	w := chipWriter{Proxy: p}
+	w := chipWriter{Proxy: p, prefix: draftPrefix}
 	defer w.discard()
 	for _, s := range sources {
 		if err := cmp.Or(context.Cause(ctx), w.failure); err != nil {
 			return err
 		}
-		if err := w.put(ctx, s); err != nil {
+		if err := gone.pardon(s.from, w.put(ctx, s)); err != nil {
 			return err
 		}
 	}
@@ -68,7 +70,7 @@ func (p *Proxy) CopyIn(ctx context.Context, from, to string) error {
 	for _, dir := range slices.Backward(w.dirs) {
 		w.setAttributes(dir.path, dir.path, dir.like)
 	}
-	return cmp.Or(w.flush(), w.skipped)
+	return cmp.Or(w.flush(), errors.Join(w.skipped, gone.err()))
 }
 
 // follow returns the path that any links at the end of one lead to.
@@ -94,6 +96,7 @@ func (p *Proxy) follow(file string) (string, error) {
 // A chipWriter gives whole paths, and renames drafts only once it has heard that they are whole: calls go on after a failure in their batch.
 type chipWriter struct {
 	*Proxy
+	prefix  string // of its drafts
 	drafts  []draft
 	dirs    []madeDir
 	buffer  []byte
@@ -112,14 +115,18 @@ type source struct {
 }
 
 // listHost appends a name, and all that is below it.
-func listHost(sources []source, from, to string) ([]source, error) {
+func listHost(sources []source, from, to string, gone *vanishing) ([]source, error) {
 	info, err := os.Lstat(from)
-	if sources = append(sources, source{from, to, info}); err != nil || !info.IsDir() {
-		return sources, err
+	if err != nil {
+		return sources, gone.pardon(from, err)
+	}
+	if sources = append(sources, source{from, to, info}); !info.IsDir() {
+		return sources, nil
 	}
 	entries, err := os.ReadDir(from)
+	err = gone.pardon(from, err)
 	for i := 0; i < len(entries) && err == nil; i++ {
-		sources, err = listHost(sources, from+"/"+entries[i].Name(), to+"/"+entries[i].Name())
+		sources, err = listHost(sources, from+"/"+entries[i].Name(), to+"/"+entries[i].Name(), gone)
 	}
 	return sources, err
 }
@@ -211,12 +218,24 @@ func (w *chipWriter) newDraft(file string) string {
 		}
 		return nil
 	}, sysFstatat, abi.AT_FDCWD, file, structOutput(binary.Size(stat{})), abi.AT_SYMLINK_NOFOLLOW)
-	d := draftOf(file)
+	d := draftOf(file, w.prefix)
 	w.drafts = append(w.drafts, d)
 	return d.name
 }
 
+// confirm fails if a folder's host has refused some of a draft, which that may do after the write has returned.
+func (w *chipWriter) confirm(d draft) {
+	w.call(ignore, sysOpenat, abi.AT_FDCWD, d.name, abi.O_RDONLY|abi.O_NOFOLLOW, 0) // which fails for a link
+	w.call(allow(abi.EBADF, "writing", d.file), sysFsync, firstFD)
+	w.call(ignore, sysClose, firstFD)
+}
+
+func ignore(int64, []byte, error) error { return nil }
+
 func (w *chipWriter) publish() error {
+	for _, d := range w.drafts {
+		w.confirm(d)
+	}
 	if err := w.flush(); err != nil {
 		return err
 	}
@@ -234,7 +253,7 @@ func (w *chipWriter) publish() error {
 func (w *chipWriter) discard() {
 	w.failure = nil
 	for _, d := range w.drafts {
-		w.call(func(int64, []byte, error) error { return nil }, sysUnlinkat, abi.AT_FDCWD, d.name, 0)
+		w.call(ignore, sysUnlinkat, abi.AT_FDCWD, d.name, 0)
 	}
 	_ = w.flush() // the first failure is the one to tell
 }

@@ -27,11 +27,14 @@ func (p *Proxy) CopyOut(ctx context.Context, from, to string) error {
 	if strings.HasSuffix(from, "/") || from == "/job" { // which is a link to the folder
 		top = strings.TrimSuffix(from, "/") + "/."
 	}
+	p.vanishing = newVanishing(top)
 	files, lacking, err := p.listCached(top)
-	if err == nil {
-		err = p.describe(files)
+	for _, f := range files {
+		if f.is(abi.S_IFLNK) {
+			p.readLink(f)
+		}
 	}
-	if err != nil {
+	if err = cmp.Or(err, p.flush()); err != nil {
 		return err
 	} else if len(files) == 0 && !lacking[0].is(abi.S_IFREG) {
 		return errLacking(lacking)
@@ -63,11 +66,11 @@ func (p *Proxy) CopyOut(ctx context.Context, from, to string) error {
 		return err
 	}
 	defer root.Close()
-	w := hostWriter{root: root, from: top, to: name, changed: map[string]bool{}}
+	w := hostWriter{root: root, from: top, to: name, changed: map[string]bool{}, vanishing: p.vanishing}
 	if err = p.readAny(files, &w); err == nil {
 		err = p.readAppended(lacking, &w)
 	}
-	return cmp.Or(w.close(err), errLacking(lacking))
+	return cmp.Or(w.close(err), errors.Join(errLacking(lacking), p.vanishing.err()))
 }
 
 // isStream reports whether a file of the host's is to be written to, and not replaced.
@@ -138,17 +141,20 @@ func (w *streamWriter) fillTo(offset int64) error {
 	return nil
 }
 
-func (p *Proxy) readToEnd(file string, flags int, to io.Writer) error {
-	p.open(file, flags, firstFD)
+func (p *Proxy) readToEnd(f *file, flags int, to io.Writer) error {
+	fd := p.openAll([]*file{f}, flags)[0]
+	if fd == 0 {
+		return p.failure
+	}
 	for more := true; more && p.failure == nil; {
-		p.call(expect("reading", file, func(_ int64, data []byte) error {
+		p.call(expect("reading", f.path, func(_ int64, data []byte) error {
 			_, err := to.Write(data)
 			more = len(data) > 0
 			return err
-		}), sysRead, firstFD, countedOutput(maxTransfer), maxTransfer)
+		}), sysRead, fd, countedOutput(maxTransfer), maxTransfer)
 		_ = p.flush() // which keeps its error
 	}
-	p.close(file, firstFD)
+	p.close(f.path, fd)
 	return p.flush()
 }
 
@@ -165,10 +171,13 @@ func (p *Proxy) readAny(files []*file, sink archive.Sink) error {
 			continue
 		}
 		var text bytes.Buffer
-		if err = cmp.Or(p.readFiles(stored, sink), p.readToEnd(f.path, abi.O_RDONLY, &text)); err != nil {
+		if err = cmp.Or(p.readFiles(stored, sink), p.readToEnd(f, abi.O_RDONLY, &text)); err != nil {
 			return err
 		}
-		if stored, err = nil, putWhole(sink, *f, text.Bytes()); err != nil {
+		if stored = nil; p.vanishing.has(f.path) {
+			continue
+		}
+		if err = putWhole(sink, *f, text.Bytes()); err != nil {
 			return err
 		}
 	}

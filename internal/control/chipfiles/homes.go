@@ -36,7 +36,7 @@ func (f *file) home() int {
 func (p *Proxy) moveTo(kernel int) {
 	cpus := make([]byte, max(128, kernel/8+1))
 	cpus[kernel/8] = 1 << (kernel % 8)
-	p.call(func(int64, []byte, error) error { return nil }, sysSchedSetaffinity, 0, len(cpus), cpus)
+	p.call(ignore, sysSchedSetaffinity, 0, len(cpus), cpus)
 }
 
 // byHome yields some files in groups, and goes to each group's kernel before. No file may be open in between.

@@ -33,6 +33,8 @@ type hostWriter struct {
 	dirs    []*archive.Entry // that it has made
 	changed map[string]bool  // the directories that have new names
 	skipped error
+	// vanishing has the files that have shrunk while they were read, too.
+	vanishing *vanishing
 }
 
 func (w *hostWriter) name(e *archive.Entry) string {
@@ -60,7 +62,7 @@ func (w *hostWriter) create(e *archive.Entry) (err error) {
 	if info, err := w.root.Lstat(name); err == nil && info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 		return errInTheWay(name)
 	}
-	switch d := draftOf(name); e.Type() {
+	switch d := draftOf(name, NewDraftPrefix()); e.Type() {
 	case abi.S_IFDIR:
 		if info, err := w.root.Stat(name); err == nil && info.IsDir() {
 			return nil
@@ -107,7 +109,8 @@ func (w *hostWriter) dateLink(name string, mtime int64) error {
 }
 
 func (w *hostWriter) finishFile() error {
-	if w.entry == nil {
+	if w.entry == nil || w.vanishing.has(string(w.entry.Path)) {
+		w.dropUnfinished()
 		return nil
 	}
 	err := cmp.Or(w.open[len(w.open)-1].Truncate(w.entry.Size), w.setAttributes(w.drafts[len(w.drafts)-1].name, w.entry))
@@ -115,6 +118,14 @@ func (w *hostWriter) finishFile() error {
 		w.entry = nil
 	}
 	return err
+}
+
+func (w *hostWriter) dropUnfinished() {
+	if w.entry != nil {
+		w.open[len(w.open)-1].Close()
+		_ = w.root.Remove(w.drafts[len(w.drafts)-1].name) // the first failure is the one to tell
+		w.drafts, w.open, w.entry = w.drafts[:len(w.drafts)-1], w.open[:len(w.open)-1], nil
+	}
 }
 
 // publish gives the drafts their names. Those that a failure leaves without one are removed.
@@ -149,11 +160,7 @@ func (w *hostWriter) close(err error) error {
 	if err == nil {
 		err = w.finishFile()
 	}
-	if w.entry != nil {
-		w.open[len(w.open)-1].Close()
-		_ = w.root.Remove(w.drafts[len(w.drafts)-1].name) // the first failure is the one to tell
-		w.drafts, w.open = w.drafts[:len(w.drafts)-1], w.open[:len(w.open)-1]
-	}
+	w.dropUnfinished()
 	err = errors.Join(err, w.publish())
 	for name := range w.changed {
 		err = cmp.Or(err, w.syncDir(name))

@@ -14,6 +14,9 @@ import (
 // appendedSuffix ends the name of a file that has only what jobs have appended to another.
 const appendedSuffix = ".rookery-appended"
 
+// mostNamed is how many of the names that a copy has left out are told.
+const mostNamed = 10
+
 // listCached is listBelow for one path. It lists apart the directories and files whose contents only a folder's host has.
 func (p *Proxy) listCached(top string) (files, lacking []*file, err error) {
 	lacks := map[string]bool{}
@@ -44,7 +47,7 @@ func (p *Proxy) readAppended(lacking []*file, sink archive.Sink) error {
 			continue
 		}
 		var tail bytes.Buffer
-		if err := p.readToEnd(f.path, abi.O_RDONLY|abi.O_APPEND, &tail); err != nil {
+		if err := p.readToEnd(f, abi.O_RDONLY|abi.O_APPEND, &tail); err != nil {
 			return err
 		}
 		if beside := *f; tail.Len() > 0 {
@@ -62,7 +65,6 @@ func errLacking(lacking []*file) error {
 	if len(lacking) == 0 {
 		return nil
 	}
-	const mostNamed = 10
 	var names []string
 	for _, f := range lacking[:min(len(lacking), mostNamed)] {
 		names = append(names, f.path)

@@ -46,7 +46,7 @@ func (p *Proxy) listBelow(level []*file) ([]*file, error) {
 
 // listWithin is listBelow for only the files that are wanted. It asks about each once look has given its stat.
 func (p *Proxy) listWithin(level []*file, look func(string, *stat), wanted func(*file) bool) (all []*file, err error) {
-	unwanted := func(f *file) bool { return !wanted(f) }
+	unwanted := func(f *file) bool { return p.vanishing.has(f.path) || !wanted(f) }
 	for len(level) > 0 && err == nil {
 		p.eachAtHome(level, func(f *file) { look(f.path, &f.stat) })
 		err = p.flush()
@@ -80,26 +80,29 @@ func noteLinks(files []*file) {
 // children reads some directories side by side. A failure is left for the next flush.
 func (p *Proxy) children(dirs []*file) (found []*file) {
 	var unfinished []int
-	for i, dir := range dirs {
-		p.open(dir.path, abi.O_RDONLY|abi.O_DIRECTORY, firstFD+i)
-		unfinished = append(unfinished, i)
+	fds := p.openAll(dirs, abi.O_RDONLY|abi.O_DIRECTORY)
+	for i, fd := range fds {
+		if fd != 0 {
+			unfinished = append(unfinished, i)
+		}
 	}
+	opened := unfinished
 	for len(unfinished) > 0 && p.failure == nil {
 		round := unfinished
 		unfinished = nil
 		for _, i := range round {
-			p.call(expect("listing", dirs[i].path, func(_ int64, entries []byte) error {
+			p.call(p.vanishing.sparing(dirs[i].path, expect("listing", dirs[i].path, func(_ int64, entries []byte) error {
 				if len(entries) > 0 {
 					unfinished = append(unfinished, i)
 				}
 				found = appendDirents(found, dirs[i].path, entries)
 				return nil
-			}), sysGetdents, firstFD+i, countedOutput(maxTransfer/len(round)), maxTransfer/len(round))
+			})), sysGetdents, fds[i], countedOutput(maxTransfer/len(round)), maxTransfer/len(round))
 		}
 		_ = p.flush()
 	}
-	for i, dir := range dirs {
-		p.close(dir.path, firstFD+i)
+	for _, i := range opened {
+		p.close(dirs[i].path, fds[i])
 	}
 	return found
 }
@@ -131,10 +134,7 @@ func (p *Proxy) describe(files []*file) error {
 			return expect("reading the attributes of", f.path, nil)(size, nil, errno)
 		}, sysLlistxattr, name, 0, 0)
 		if f.is(abi.S_IFLNK) {
-			p.call(expect("reading the link", f.path, func(_ int64, target []byte) error {
-				f.target = bytes.Clone(target)
-				return nil
-			}), sysReadlinkat, abi.AT_FDCWD, name, countedOutput(maxPath), maxPath)
+			p.readLink(f)
 		}
 	})
 	if err := p.flush(); err != nil {
@@ -176,4 +176,18 @@ func (p *Proxy) getXattr(f *file, x *archive.Xattr) {
 		copy(x.Value, value)
 		return nil
 	}), sysLgetxattr, name, x.Name, structOutput(len(x.Value)), len(x.Value))
+}
+
+// readLink queues the reading of a link's target.
+func (p *Proxy) readLink(f *file) {
+	take := expect("reading the link", f.path, func(_ int64, target []byte) error {
+		f.target = slices.Clone(target)
+		return nil
+	})
+	p.call(p.unlessGone(f.path, func(size int64, target []byte, errno error) error {
+		if errno == abi.EINVAL { // the name is no link any more
+			errno = abi.ENOENT
+		}
+		return take(size, target, errno)
+	}), sysReadlinkat, abi.AT_FDCWD, p.enter(f.path), countedOutput(maxPath), maxPath)
 }

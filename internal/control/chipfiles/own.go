@@ -40,7 +40,7 @@ func (p *Proxy) MountedDevices() (devices []uint64, _ error) {
 		}
 	}
 	var table strings.Builder
-	if err := p.readToEnd(mountinfo, abi.O_RDONLY, &table); err != nil {
+	if err := p.readToEnd(&file{path: mountinfo}, abi.O_RDONLY, &table); err != nil {
 		return nil, err
 	}
 	for line := range strings.Lines(table.String()) {

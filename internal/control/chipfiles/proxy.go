@@ -44,6 +44,7 @@ const (
 	sysPwrite           = 68
 	sysReadlinkat       = 78
 	sysFstatat          = 79
+	sysFsync            = 82
 	sysUtimensat        = 88
 	sysSchedSetaffinity = 122
 	sysKill             = 129
@@ -75,6 +76,9 @@ type Proxy struct {
 	// roams says that it goes to the kernels whose files it works on (homes.go), and counts those.
 	roams   bool
 	counter *progress.FileCounter
+	// vanishing is set while it reads a tree that may change. astray is then why the last directory could not be entered, or nil.
+	vanishing *vanishing
+	astray    error
 
 	data       []byte // that the queued calls point to
 	calls      []utilities.ProxyCall
@@ -239,7 +243,7 @@ func (p *Proxy) enter(file string) (name string) {
 		if step == "" { // no name is so long, and the chip will say so
 			step = rest
 		}
-		p.call(expect("entering", dir, nil), sysChdir, step)
+		p.call(p.entered(dir, rest == dir), sysChdir, step)
 		rest = rest[len(step):]
 	}
 	return name
@@ -247,16 +251,20 @@ func (p *Proxy) enter(file string) (name string) {
 
 // open queues the opening of a file, which must get the descriptor fd.
 func (p *Proxy) open(file string, flags, fd int) {
-	if !p.mayNotOwn {
-		flags |= abi.O_NOATIME
-	}
-	name := p.enter(file)
-	p.call(expect("opening", file, func(got int64, _ []byte) error {
+	p.callOpen(file, flags, expect("opening", file, func(got int64, _ []byte) error {
 		if got != int64(fd) {
 			return fmt.Errorf("opening %s gave descriptor %d, and the lowest free one is %d", file, got, fd)
 		}
 		return nil
-	}), sysOpenat, abi.AT_FDCWD, name, flags|abi.O_NOFOLLOW|abi.O_NONBLOCK, 0o600)
+	}))
+}
+
+func (p *Proxy) callOpen(file string, flags int, take handler) {
+	if !p.mayNotOwn {
+		flags |= abi.O_NOATIME
+	}
+	name := p.enter(file)
+	p.call(take, sysOpenat, abi.AT_FDCWD, name, flags|abi.O_NOFOLLOW|abi.O_NONBLOCK, 0o600)
 }
 
 func (p *Proxy) close(file string, fd int) { p.call(expect("closing", file, nil), sysClose, fd) }
@@ -305,7 +313,7 @@ func (p *Proxy) lstatOr(harmless error, file string, into *stat) {
 
 func (p *Proxy) callLstat(file string, take handler) {
 	name := p.enter(file)
-	p.call(take, sysFstatat, abi.AT_FDCWD, name, structOutput(unsafe.Sizeof(stat{})), abi.AT_SYMLINK_NOFOLLOW)
+	p.call(p.unlessGone(file, take), sysFstatat, abi.AT_FDCWD, name, structOutput(unsafe.Sizeof(stat{})), abi.AT_SYMLINK_NOFOLLOW)
 }
 
 // RootIsShared reports whether /root is the chip's. Where the image has files there, each job has a copy of those in its place.

@@ -59,11 +59,12 @@ func (p *Proxy) Read(begin func() (archive.Sink, error), launch Launcher) (chang
 func (p *Proxy) readFiles(files []*file, sink archive.Sink) error {
 	const openAtOnce = 128
 	for some := range slices.Chunk(files, openAtOnce) {
-		opened, fd := make([]openFile, len(some)), firstFD
+		hasNoBytes := func(f *file) bool { return !f.is(abi.S_IFREG) || f.Size == 0 || f.link != nil }
+		opened, fds := make([]openFile, len(some)), p.openAll(slices.DeleteFunc(slices.Clone(some), hasNoBytes), abi.O_RDONLY)
 		for i, f := range some {
-			if opened[i].file = *f; f.is(abi.S_IFREG) && f.Size > 0 && f.link == nil {
-				p.openToRead(&opened[i], fd)
-				fd++
+			if opened[i].file = *f; !hasNoBytes(f) {
+				opened[i].fd, fds = fds[0], fds[1:]
+				p.examine(&opened[i])
 			}
 		}
 		if err := p.flush(); err != nil {
@@ -71,9 +72,12 @@ func (p *Proxy) readFiles(files []*file, sink archive.Sink) error {
 		}
 		for i := range opened {
 			f := &opened[i]
-			p.inTurn(func() error { return sink.Put(entryOf(&f.file)) })
-			if f.fd != 0 {
+			if f.is(abi.S_IFDIR) && f.fd == 0 || !p.vanishing.has(f.path) { // a directory may have been listed in part
+				p.inTurn(func() error { return sink.Put(entryOf(&f.file)) })
 				p.readFile(f, sink)
+			}
+			if f.fd != 0 {
+				p.close(f.path, f.fd)
 			}
 		}
 	}
@@ -86,16 +90,18 @@ type openFile struct {
 	fd int
 }
 
-func (p *Proxy) openToRead(f *openFile, fd int) {
-	f.fd = fd
-	p.open(f.path, abi.O_RDONLY, fd)
-	p.call(expect("looking at", f.path, func(_ int64, output []byte) error {
+// examine gives a file the stat of its descriptor, if it has one.
+func (p *Proxy) examine(f *openFile) {
+	if f.fd == 0 {
+		return
+	}
+	p.call(p.vanishing.sparing(f.path, expect("looking at", f.path, func(_ int64, output []byte) error {
 		_, err := binary.Decode(output, le, &f.stat)
 		if err == nil && !f.is(abi.S_IFREG) {
 			err = fmt.Errorf("reading %s: %w", f.path, errNoLongerRegular)
 		}
 		return err
-	}), sysFstatat, fd, "", structOutput(binary.Size(f.stat)), abi.AT_EMPTY_PATH)
+	})), sysFstatat, f.fd, "", structOutput(binary.Size(f.stat)), abi.AT_EMPTY_PATH)
 }
 
 // inTurn does something once the calls queued so far have been handled.
@@ -123,12 +129,13 @@ func entryOf(f *file) *archive.Entry {
 }
 
 func (p *Proxy) readFile(f *openFile, sink archive.Sink) {
-	if f.Blocks*512 < f.Size {
+	if f.fd == 0 {
+		return
+	} else if f.Blocks*512 < f.Size {
 		p.readSparse(f, sink)
 	} else {
 		p.readRange(f, 0, f.Size, func(offset int64, data []byte) error { return sink.Put(&archive.Data{Offset: offset, Bytes: data}) })
 	}
-	p.close(f.path, f.fd)
 }
 
 func (p *Proxy) readRange(f *openFile, from, to int64, take func(offset int64, data []byte) error) {
@@ -136,7 +143,7 @@ func (p *Proxy) readRange(f *openFile, from, to int64, take func(offset int64, d
 		offset, size := from, min(to-from, maxTransfer)
 		p.call(expect("reading", f.path, func(got int64, data []byte) error {
 			if got < size {
-				return fmt.Errorf("reading %s: %w", f.path, errShrunk)
+				return p.vanishing.pardon(f.path, fmt.Errorf("reading %s: %w", f.path, errShrunk))
 			}
 			return take(offset, data)
 		}), sysPread, f.fd, countedOutput(size), size, offset)

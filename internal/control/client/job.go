@@ -35,6 +35,8 @@ type Job struct {
 	Name          string
 	In            message.JobID
 	Copies, Chore bool
+	// Drafts is too.
+	Drafts string
 	// Image, unless it is zero, is a tree of the chip's store that takes the place of the chip's image.
 	Image image.Hash
 	// Env holds KEY=VALUE pairs, which add to or replace PATH, HOME and those of the image.

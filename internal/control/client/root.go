@@ -140,7 +140,9 @@ func (s *session) mountHome(tree *image.Tree) error {
 		home, _ = leadsTo(image.BuilderOf(tree, image.Root), home)
 	}
 	dir, exists := tree.Find(home)
-	if !exists || isHidden(home) || s.start.WritableRoot || !holdsFiles(tree, dir) {
+	if !exists || isHidden(home) || s.start.WritableRoot || isPristine(tree, dir) {
+		return nil
+	} else if s.chip.SharesRoot && s.image() == s.chip.Image && !holdsFiles(tree, dir) {
 		return nil
 	}
 	h, err := s.chip.Files().ForFolders().PutTree(image.BuilderOf(tree, dir))
@@ -148,7 +150,25 @@ func (s *session) mountHome(tree *image.Tree) error {
 	return err
 }
 
-// holdsFiles overlooks the two that Debian gives every root user.
+// isPristine reports whether a home has at most the two files that Debian gives every root user, unchanged.
+func isPristine(tree *image.Tree, home image.Node) bool {
+	first, count := tree.Children(home)
+	for n := first; n < first+image.Node(count); n++ {
+		name := tree.Name(n)
+		isOriginal := func(path string) bool {
+			original, exists := tree.Find(path)
+			return exists && tree.Mode(n).Type() == image.Regular && tree.Content(original) == tree.Content(n)
+		}
+		if !isStartUpFile(name) || !isOriginal("usr/share/base-files/dot"+name) && !isOriginal("etc/skel/"+name) {
+			return false
+		}
+	}
+	return true
+}
+
+func isStartUpFile(name string) bool { return name == ".bashrc" || name == ".profile" }
+
+// holdsFiles overlooks directories and start-up files.
 func holdsFiles(tree *image.Tree, dir image.Node) bool {
 	first, count := tree.Children(dir)
 	for n := first; n < first+image.Node(count); n++ {
@@ -156,7 +176,7 @@ func holdsFiles(tree *image.Tree, dir image.Node) bool {
 			if holdsFiles(tree, n) {
 				return true
 			}
-		} else if name := tree.Name(n); name != ".bashrc" && name != ".profile" {
+		} else if !isStartUpFile(tree.Name(n)) {
 			return true
 		}
 	}

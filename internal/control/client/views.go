@@ -90,7 +90,7 @@ func (log *Log) skipTo(stream message.Stream, offset int64) {
 // prepareVisit is prepare for a job that has another's files. The chip fills in the rest.
 func (s *session) prepareVisit(ctx context.Context) (err error) {
 	s.job.Anchor = new(s.job.In.Anchor(s.chip.Kernels()))
-	s.start.In, s.start.Copies = s.job.In, s.job.Copies
+	s.start.In, s.start.Copies, s.start.Drafts = s.job.In, s.job.Copies, s.job.Drafts
 	if s.start.Env, err = overlay(nil, s.job.Env); err != nil {
 		return err
 	}

@@ -21,6 +21,17 @@ func (j *job) avoidTwins(n *node.Node) {
 	}
 }
 
+// seedStreams hides the client's pace from a job that has a seed. An output is always ready, as a file is, and an input
+// that has nothing has ended from the start.
+func (j *job) seedStreams() {
+	for _, s := range j.streams.all() {
+		s.seeded, s.stat.Atime, s.stat.Mtime, s.stat.Ctime = true, 0, 0, 0
+	}
+	if in := j.start.Input; !in.Some && !in.Regular && !in.Typed && !j.start.Detached {
+		j.streams.stdin.end()
+	}
+}
+
 // noteChaos tells the user of a job that has a seed how to repeat it, if it has failed, and of anything that would make that another run.
 func (j *job) noteChaos() {
 	options, disturbance, doubt := j.root.Chaos()
@@ -39,8 +50,12 @@ func (j *job) noteChaos() {
 		outside = "it has started a program of the host's"
 	} else if j.inherited.fifos > 0 {
 		outside = "it has opened a FIFO of the host's"
+	} else if j.inherited.pipeRead {
+		outside = "it has read a pipe that it inherited"
 	} else if !j.start.Input.Regular && j.streams.stdin.taken > 0 {
 		outside = "it has read a pipe or a terminal, whose bytes come when they do: give it a file for stdin"
+	} else if !j.start.Input.Regular && j.streams.stdin.polled {
+		outside = "it has asked whether a pipe or a terminal is ready: give it a file for stdin"
 	}
 	if why := cmp.Or(outside, disturbance, doubt); why != "" {
 		j.notes.add("the seed may not repeat this run, since %s", why)

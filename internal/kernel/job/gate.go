@@ -190,7 +190,7 @@ func (c *client) peek(t *node.Task) error {
 		return nil
 	}
 	report, err := fs.SyncFolders(t, &c.peekRound, c.job.folders, fs.Durable)
-	c.problems = report.Problems
+	c.problems = c.job.ownProblems(report.Problems)
 	return err
 }
 
@@ -213,7 +213,8 @@ func (s *settling) Serve(t *node.Task) (any, error) {
 	for _, note := range report.Notes {
 		j.notes.add("%s", note)
 	}
-	j.problems, j.borrowed, j.unsettled = report.Problems, report.Borrowed, false
+	j.problems, j.borrowed, j.unsettled = j.ownProblems(report.Problems), report.Borrowed, false
+	j.forgetDrafts()
 	j.leave()
 	j.changed.WakeAll()
 	return nil, nil

@@ -22,6 +22,7 @@ type inheritance struct {
 	calls    []*hostCall
 	lastCall uint64
 	pipes    []*inheritedPipe
+	pipeRead bool // by a guest, at some time
 	outlets  outlets
 	// programs are the host's that run for the job now.
 	programs    []*RunOnHost

@@ -128,6 +128,7 @@ func (p *inheritedPipe) watch(n *node.Node) {
 }
 
 func (p *inheritedPipe) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	p.host.job.inherited.pipeRead = true
 	kind := message.ReadCall
 	switch c.Tentative {
 	case caps.Copied:

@@ -88,6 +88,8 @@ type job struct {
 	standstill    standstill
 	tally         proc.Tally
 	notes         notes
+	// drafts has the Drafts of the copies that visit it, and of those that have had a problem.
+	drafts []string
 	// unsettled says that it has ended, and that the hosts of its folders have yet to confirm its changes. problems and borrowed are as in Done.
 	unsettled bool
 	problems  []string

@@ -148,7 +148,7 @@ func (j *job) isBeingStopped() bool { return j.stopping != nil && !j.stopping.fi
 // needsNoAnswers reports whether calls that the client has not answered are to fail, so that their threads can end. A guest must not see
 // a writer die before its write lands, so that is only once all have had SIGKILL. If that time is yet to come, the task is woken then.
 func (j *job) needsNoAnswers(t *node.Task) bool {
-	if !j.isBeingStopped() || !j.stopping.kill.Kill {
+	if j.stopping == nil || !j.stopping.kill.Kill {
 		return false
 	}
 	from := j.stopping.killedAt + stopGrace // a client that runs has answered by then, and ended its host's programs

@@ -29,6 +29,8 @@ type stream struct {
 	locks    fs.StreamLocks
 	// ended says that the client's end has gone, and closed that the guests' has.
 	ended, closed bool
+	// seeded says that the job has a seed, so no call may show how far the client has got.
+	seeded bool
 }
 
 func newStream(n *node.Node, owner cred.Owner) stream {
@@ -79,6 +81,7 @@ type input struct {
 	extents    extents
 	typed      bool // see message.Source
 	waiting    waitingInput
+	polled     bool // a call has looked at it without waiting, before its end
 	watched    bool // a message.WatchInput has yet to be answered
 	// final says that the input cannot go on: the job is over, or the input had ended when a client came with another.
 	final bool
@@ -174,6 +177,7 @@ func (in *input) await(t *node.Task, c *caps.Call, size int) (bool, error) {
 	if in.ended {
 		return false, nil
 	}
+	in.polled = in.polled || c.Nonblocking()
 	if c.Nonblocking() && in.isComing(t) {
 		in.activity.Report(t, 0) // no signal interrupts a read that does not block
 		return false, t.WakeAt(in.waiting.grace.endsAt)
@@ -220,6 +224,7 @@ func (in *input) Poll(t *node.Task) caps.Readiness {
 
 // Glance implements caps.Fetcher.
 func (in *input) Glance(t *node.Task) caps.Readiness {
+	in.polled = in.polled || !in.ended
 	return in.activity.Report(t, ipc.If(in.data.Len()+in.activity.Held() > 0 || in.isComing(t), abi.POLLIN)|ipc.If(in.ended, abi.POLLHUP))
 }
 
@@ -283,7 +288,7 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	whole := min(len(data), abi.PIPE_BUF)
 	room := out.room(t, whole)
 	if room < whole {
-		return 0, out.activity.Wait(t, c.Nonblocking())
+		return 0, out.activity.Wait(t, c.Nonblocking() && (!out.seeded || c.Spliced))
 	}
 	breaking, err := out.beginPrint(t)
 	if err != nil {
@@ -307,7 +312,7 @@ func (out *output) put(n *node.Node, edit message.Edit, data []byte) {
 }
 
 func (out *output) Poll(t *node.Task) caps.Readiness {
-	writable := out.orphaned || out.room(t, abi.PIPE_BUF) >= abi.PIPE_BUF
+	writable := out.orphaned || out.seeded || out.room(t, abi.PIPE_BUF) >= abi.PIPE_BUF
 	return out.activity.Report(t, ipc.If(writable, abi.POLLOUT)|ipc.If(out.ended, abi.POLLERR))
 }
 

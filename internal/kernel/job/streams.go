@@ -112,6 +112,9 @@ func (s *streams) open(n *node.Node, j *job) (tickets [3]caps.Ticket, tty node.N
 	for number, each := range s.all() {
 		each.hostFlags = hostFlags{job: j, descriptor: number}
 	}
+	if start.Chaos != nil {
+		j.seedStreams()
+	}
 	if start.Terminal == nil {
 		tickets = s.openApart(n, j)
 		s.outputs = [2]caps.Cap{tickets[1].Cap, tickets[2].Cap}

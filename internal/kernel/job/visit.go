@@ -63,7 +63,27 @@ func (j *job) visit(n *node.Node, outer *job) {
 	if j.start.Carried != (image.Hash{}) {
 		j.view = fs.WithCarried(n, j.view, j.start.Carried)
 	}
+	if j.start.Drafts != "" {
+		outer.drafts = append(outer.drafts, j.start.Drafts)
+	}
 	outer.visitors = append(outer.visitors, j)
+}
+
+// ownProblems leaves out those of another job's drafts. A job and its visitors share their mounts, and so a folder's report,
+// but what a copy could not write has failed that copy alone.
+func (j *job) ownProblems(all []string) []string {
+	return slices.DeleteFunc(all, func(problem string) bool {
+		subject, _, _ := strings.Cut(problem, ": ") // the rest may say where the bytes are of a file that once was a draft
+		return slices.ContainsFunc(cmp.Or(j.outer, j).drafts, func(prefix string) bool { return prefix != j.start.Drafts && strings.Contains(subject, prefix) })
+	})
+}
+
+// forgetDrafts is for a visitor that has had its last report. Its drafts need no filter unless they have had a problem.
+func (j *job) forgetDrafts() {
+	isOwn := func(problem string) bool { return strings.Contains(problem, j.start.Drafts) }
+	if j.outer != nil && !slices.ContainsFunc(j.problems, isOwn) {
+		j.outer.drafts = slices.DeleteFunc(j.outer.drafts, func(prefix string) bool { return prefix == j.start.Drafts })
+	}
 }
 
 // catchUp is mountFolders for a visitor.

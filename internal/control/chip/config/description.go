@@ -53,6 +53,9 @@ type Description struct {
 	Failures int `toml:"failures,omitzero" json:"failures,omitempty"`
 	// WasLarge says that the chip succeeds one whose default was 2. No chip file has it, so hosts need not agree in it.
 	WasLarge bool `toml:"-" json:"was_large,omitempty"`
+	// SharesRoot says that the chip began with an archive's files in its shared /root. Directories and start-up files in
+	// its image's /root then do not make that private, as up to 0.4.0. No chip file has this either.
+	SharesRoot bool `toml:"-" json:"shares_root,omitempty"`
 	// LostAfter is how long a host must be silent before the others remove it. Zero is the default.
 	LostAfter Duration `toml:"lost_after,omitzero" json:"lost_after,omitempty"`
 	Hosts     []Host   `toml:"hosts" json:"hosts"`

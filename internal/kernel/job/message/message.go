@@ -51,6 +51,8 @@ type Start struct {
 	// Copies says that it only runs Carried to copy files, which it may do until that job is collected.
 	In     JobID
 	Copies bool
+	// Drafts, unless it is empty, begins the name of each file that such a job writes, and of no other.
+	Drafts string
 	// Chore says that it does the work of a command such as `export`, and leaves no result. Only the administrator has any.
 	Chore bool
 	// Image, unless it is zero, takes the place of the chip's. It needs Root.
