@@ -143,6 +143,7 @@ It takes a kernel's knowledge of the others as instant, and has no files, no eig
 - in every other seed, instances that fail, and the rest of `Chaos`.
 
 Every job must end well and find its bytes, both hogs must be killed, and in the end no debt is left and each pool has just its shares. A load fits by construction, so there is no run without faults to compare with.
+That was wrong at first: in 1 seed of about 60, a job forked after a move, and its child brought a second copy of the heap, as it would with no change. So jobs fork only before they move.
 `TestPromisesAreKept`, `TestIdleJobsHoldUpNobody` and `TestAHostThatCanTakeNoMorePagesBrakes` are fixed scripts on the same harness.
 
 **Not built:** the test sends the pools itself, so no controller is in it. Its hosts have no size to the replication layer, and its disks are ample, so no seed meets the brake, a hand-back that waits, or part E. The model's wrong variants are no failpoints.

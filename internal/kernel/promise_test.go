@@ -160,11 +160,14 @@ func (c *promising) fill(random *rand.Rand) {
 			first := peak / 8 * (1 + random.Uint64N(6)) &^ 3
 			rest := (peak - first) &^ 3
 			script := fmt.Sprintf("pin %d, take %d, take %d, free, await 0", anchor, first, rest*random.Uint64N(2)+4)
+			if random.IntN(3) == 0 { // before any move, after which a fork would be born on another kernel, and bring a copy of the heap
+				script += fmt.Sprintf(", fork %d", rest)
+			}
 			for range 3 {
 				script += [...]string{
-					fmt.Sprintf(", take %d, sleep 300, free", rest), fmt.Sprintf(", fork %d", rest), fmt.Sprintf(", read %d", rest),
+					fmt.Sprintf(", take %d, sleep 300, free", rest), fmt.Sprintf(", read %d", rest),
 					fmt.Sprintf(", move %d", some()), fmt.Sprintf(", write %d", min(rest, kib/32)), ", sleep 700",
-				}[random.IntN(6)]
+				}[random.IntN(5)]
 			}
 			c.begin(anchor, part*random.Uint64N(2), script+fmt.Sprintf(", take %d, sleep 1500", rest))
 		}
