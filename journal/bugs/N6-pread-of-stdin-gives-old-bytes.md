@@ -11,6 +11,6 @@ To ask at each read lost: `while read` from `/dev/stdin` would pay a round trip 
 
 **Test** Three cases of `TestAJobSeesItsStdinGrowAndShrink`.
 
-**Cost** A round trip, about 1 ms, for each 10 ms of such reads. They wait for a client that is stopped.
+**Cost** A round trip, about 1 ms, for each 10 ms of such reads. They wait for a client that is stopped. It does not show in one run each: 20 MB through `/dev/stdin` took 0.47 s before and 0.40 after, and a `while read` of 20,000 lines 0.41 and 0.28.
 
 **Left** A mapping shows the file as it was when it was last mapped. An edit that keeps the size and the mtime is missed if it comes before the first measure.
