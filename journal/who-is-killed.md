@@ -54,6 +54,7 @@ And where guests' files have filled the disk, a log within its part would wait f
 | One cohort for each version | Versions that differ only elsewhere count as one | Any change would have given every host a second pool, which is n3 |
 | Small jobs always have their eighth | It lapses once what no process holds passes all that the pool has ever promised | Small processes filled shared memory that only another kernel's process kept, without end. With commands that they shared, 49 lived where 13 fit. Those are now divided among their holders |
 | The first parked job gets its limit when all others are dormant | Only when they are idle | A job that computes is dormant after five minutes. Two long builds that do not fit would have shared the disk |
+| The brake is told in the next window | Its onset calls for one | A page costs a guest few ticks, so one window took a host of 512 MiB to 589. It now stops at 478 to 486, in 12 runs |
 | `leader.standStill` goes | It stays, and the brake is for the kernels that are at home | It also offers the kernel to hosts that have room |
 | The queue's cores follow the stand-ins | They follow the members | It was all that was left of `Away`, and only a matter of speed during a fault |
 | Old versions go when no job has them | All are kept | That needs a census of the chip. A version is two numbers for each kernel, in each checkpoint, and only a change of hosts makes one |

@@ -105,19 +105,25 @@ func TestPagesMakeWayForHeapsThatGrowLater(t *testing.T) {
 
 func TestAStandInWithNoDiskKeepsToItsMemory(t *testing.T) {
 	t.Parallel()
-	waitsWithNoDisk(t, within(t, 3), freeAddress(t), freeAddress(t), freeAddress(t))
+	waitsWithNoDisk(t, within(t, 3), "LATE=", freeAddress(t), freeAddress(t), freeAddress(t))
+}
+
+// A stand-in has come first, and then the host's own guest grows within its own pool.
+func TestAHostThatStandsInWithNoDiskKeepsToItsMemory(t *testing.T) {
+	t.Parallel()
+	waitsWithNoDisk(t, within(t, 3), "LATE=1", freeAddress(t), freeAddress(t), freeAddress(t))
 }
 
 func TestAnHeirWithNoDiskKeepsToItsMemory(t *testing.T) {
 	t.Parallel()
-	waitsWithNoDisk(t, within(t, 3*3), freeAddress(t), freeAddress(t), freeAddress(t), freeAddress(t))
+	waitsWithNoDisk(t, within(t, 3*3), "LATE=", freeAddress(t), freeAddress(t), freeAddress(t), freeAddress(t))
 }
 
-func waitsWithNoDisk(t *testing.T, ctx context.Context, addresses ...string) {
+func waitsWithNoDisk(t *testing.T, ctx context.Context, setting string, addresses ...string) {
 	needMounts(t)
 	cmd := exec.CommandContext(ctx, "unshare", "-Urm", "bash", must(filepath.Abs("testdata/diskless.sh"))(t), rookery(t).Path, compile(t, crossCompiler, "testdata/heap.c"))
 	cmd.Args = append(cmd.Args, addresses...)
-	cmd.Dir = t.TempDir()
+	cmd.Dir, cmd.Env = t.TempDir(), append(cmd.Environ(), setting)
 	expect(t, "the output", run(t, cmd), "it waits\nit goes on\n")
 }
 

@@ -1,5 +1,6 @@
 # diskless.sh ROOKERY HEAP ADDRESS... runs hosts that have no disk, in a namespace of mounts. Each has a guest, and no room for another.
 # Of three, the last one's instance is killed before its guest starts. Of four, the last is lost with its guest, and removed.
+# With LATE set, that instance is killed when only its own guest has started.
 set -e
 [ -d /var/tmp ] && work=/var/tmp || work=$PWD
 exec 3<"$1" 4<"$2"
@@ -36,6 +37,24 @@ checkHosts() {
 	done
 }
 guest() { ./rookery exec --state a ./heap $1 270 <>$2 >$1.out 2>&1 & }
+if [ "$LATE" ]; then
+	guest 2 silence
+	await grep 'round 1' 2.out
+	./rookery fault --state a kill 2 >&2
+	await ./rookery exec --state a ./heap 2 1 </dev/null
+	guest 0 silence
+	guest 1 silence
+	done_by_both() { grep 'round 1' 0.out && grep 'round 1' 1.out; }
+	waits() { ./rookery status --state a 2>&1 | grep 'has no disk for the rest'; }
+	over() { done_by_both || waits; }
+	await over
+	done_by_both || echo it waits
+	checkHosts
+	./rookery fault --state a restart 2 >&2
+	await done_by_both
+	echo it goes on
+	exit
+fi
 for core in 0 1; do
 	guest $core silence
 	await grep 'round 1' $core.out

@@ -125,7 +125,7 @@ func (l *leader) weigh() {
 	if grown || log == 0 || v.weighedAt < v.refusedAt {
 		v.burden, v.weighedAt = g.burdenOf(log), v.refusedAt
 	}
-	l.swamped = memory != nil && (grown || l.swamped) && memory.Bursts() && memory.Overbooked()
+	l.swamp.now = memory != nil && (grown || l.swamp.now) && memory.Bursts() && memory.Overbooked()
 	if memory != nil && g.lead == l && (grown || l.cramped) && !g.isAtHome() && memory.Bursts() {
 		l.standStill()
 	} else {
@@ -156,10 +156,16 @@ func (g *group) burdenOf(log int64) burden {
 	return crowded
 }
 
-// tellOfSwamp adds to a window's inputs that the host can take no more pages. One that is not Overbooked says nothing, since a process
-// that wants more than its pool must get as far as its kill.
-func (l *leader) tellOfSwamp(inputs []input) []input {
-	if !l.swamped {
+// A swamp says whether the host can take no more pages, now and as the last window was told. One that is not Overbooked never says so, since
+// a process that wants more than its pool must get as far as its kill.
+type swamp struct{ now, told bool }
+
+// isNews calls for a window at once. A page takes a guest only a few ticks, so the rest of this one could fill the host.
+func (s *swamp) isNews() bool { return s.now && !s.told }
+
+// tell adds it to a window's inputs.
+func (s *swamp) tell(inputs []input) []input {
+	if s.told = s.now; !s.now {
 		return inputs
 	}
 	news := input{kind: inputDisk}
