@@ -40,7 +40,8 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 	case len(w.Kernels) > 0:
 		return "an answer from kernels " + spans(w.Kernels)
 	case w.Pool:
-		return "memory for a guest, since its host holds more than fits its --host-memory and has no disk for the rest: give it room in /var/tmp, or end a job"
+		return "memory for a guest, since its host holds more than fits its --host-memory and has no disk for the rest: " +
+			"give it room in /var/tmp, bring back what it stands in for, or end a job"
 	}
 	return ""
 }
