@@ -155,7 +155,7 @@ func TestACopyGoesOnWithoutWhatVanishes(t *testing.T) {
 
 func TestACopyThatDoesNotFitFailsAlone(t *testing.T) {
 	t.Parallel()
-	need.Root(t)
+	need.Root(t, "to mount a small disk")
 	here := t.TempDir()
 	onHost(t, here, "mkdir small; mount -t tmpfs -o size=1m none small; head -c 3M /dev/urandom >large; echo text >little")
 	t.Cleanup(func() { _ = syscall.Unmount(here+"/small", syscall.MNT_DETACH) })

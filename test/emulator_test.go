@@ -237,9 +237,9 @@ func TestAKillDoesNotWaitForAStoppedEmulator(t *testing.T) {
 	t.Parallel()
 	chip := upWith(t, rookery(t), "--kernels", "3")
 	// Each program is stopped with its command before it is let go on to a call that only the command can make.
-	got := emulate(t, chip, "rookery-riscv64", `echo text >in; mkfifo pipe; exec 4<>pipe
+	got := emulate(t, chip, "rookery-riscv64", `echo text >in; mkfifo pipe; exec 4<>pipe 2>/dev/null
 		for call in 'print 3 line' 'read 0' 'read 4' 'system /usr/bin/perl'; do
-			$Q $P/static print 1 ready await go $call <in 3>out >>said 2>/dev/null & commands+=" $!"
+			$Q $P/static print 1 ready await go $call <in 3>out >>said & commands+=" $!"
 		done
 		until [ "$(grep -sc ready said)" = 4 ]; do sleep 0.05; done
 		kill -STOP $commands; : >go; sleep 1

@@ -76,9 +76,11 @@ func TestAHostsProgramSharesItsDescriptorsAsUnderQemu(t *testing.T) {
 		"a program that it has written": `sh '$H cat $H >copy; chmod +x copy; ./copy print 1 ran'`,
 		"a limit on files":              `sh 'ulimit -f 1; $H cat $H >f; wc -c <f' 2>/dev/null`,
 		"a signal to its group":         `sh 'setsid $H system "echo >up; sleep 600; :" 3>&1 >/dev/null & until [ -e up ]; do sleep 0.01; done; kill -TERM -$!' | cat`,
-		"a signal after its end":        `mkfifo held; export leave='$H system "sleep 600 &" 3>held; kill -TERM 0'; sh 'setsid sh -c "$leave" & timeout 20 cat held; echo $?'`,
-		"timeout":                       `mkfifo held; sh 'timeout 600 $H system "exec >held; : >up; sleep 600; :" & { until [ -e up ]; do sleep 0.01; done; kill -ALRM $!; timeout 20 cat; } <held; echo $?'`,
-		"a file that goes to and fro":   `seq 3000 >f; sh '{ $H byte 0; while read a && [ $a != 2900 ]; do echo $a; done; $H byte 0; cat; $H print 1 end; } <f >g'; cksum g`,
+		"a session of its own": `$Q $P/static exec perl -MPOSIX -e 'print setsid() > 0'; $Q $P/static exec setsid false; echo $?
+			$Q $P/static setpgid exec perl -MPOSIX -e 'print setsid() > 0 ? "yes" : "no"'`,
+		"a signal after its end":      `mkfifo held; export leave='$H system "sleep 600 &" 3>held; kill -TERM 0'; sh 'setsid sh -c "$leave" & timeout 20 cat held; echo $?'`,
+		"timeout":                     `mkfifo held; sh 'timeout 600 $H system "exec >held; : >up; sleep 600; :" & { until [ -e up ]; do sleep 0.01; done; kill -ALRM $!; timeout 20 cat; } <held; echo $?'`,
+		"a file that goes to and fro": `seq 3000 >f; sh '{ $H byte 0; while read a && [ $a != 2900 ]; do echo $a; done; $H byte 0; cat; $H print 1 end; } <f >g'; cksum g`,
 		"a file that a child keeps": `export late='(until [ -e written ]; do sleep 0.01; done; echo child; : >ended) &'
 			sh '{ setsid $H system "$late"; for i in $(seq 300); do echo $i; done; : >written; until [ -e ended ]; do sleep 0.01; done; echo end; } >f'; cksum f`,
 		"a umask in a container": `$H contain exec $Q $P/static system 'umask 077; $H write f x mode f'`,

@@ -18,23 +18,37 @@ type leftGroup struct {
 	onHost, zombie int
 }
 
-func (g leftGroup) forget() {
-	_ = unix.Kill(g.zombie, unix.SIGKILL) // it may have been stopped before its end
-	_, _ = unix.Wait4(g.zombie, nil, 0, nil)
+func (g leftGroup) forget() { reapZombie(g.zombie) }
+
+// makeZombie puts one in a group, or with 0 makes it the leader of a new one.
+func makeZombie(group int) (pid int, err error) {
+	attributes := &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Setpgid: true, Pgid: group}}
+	if pid, err = syscall.ForkExec(process.Self, []string{launcherName, "", "", ""}, attributes); err == nil { // which has nothing to launch
+		_ = unix.Kill(pid, unix.SIGKILL) // or else it ends by itself
+	}
+	return pid, err
+}
+
+func reapZombie(pid int) { _, _ = unix.Wait4(pid, nil, 0, nil) }
+
+// reapLeader is for a program that is forgotten, or has not started.
+func (p *hostProgram) reapLeader() {
+	if p.leader != 0 && p.leader != p.pid {
+		reapZombie(p.leader)
+	}
 }
 
 // keepGroup follows the reaping of a program. That has been the zombie so far, but only without it does an empty group show.
 func (all *hostPrograms) keepGroup(p *hostProgram) {
 	const mostGroups = 256
-	if all.bySerial == nil || unix.Kill(-p.pid, 0) != nil {
+	if all.bySerial == nil || unix.Kill(-p.leader, 0) != nil {
 		return
 	}
-	attributes := &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Setpgid: true, Pgid: p.pid}}
-	zombie, err := syscall.ForkExec(process.Self, []string{launcherName, "", "", ""}, attributes) // which has nothing to launch
+	zombie, err := makeZombie(p.leader)
 	if err != nil {
 		return
 	}
-	if all.left = append(all.left, leftGroup{p.group, p.pid, zombie}); len(all.left) > mostGroups {
+	if all.left = append(all.left, leftGroup{p.group, p.leader, zombie}); len(all.left) > mostGroups {
 		all.left[0].forget()
 		all.left = slices.Delete(all.left, 0, 1)
 	}
@@ -54,7 +68,7 @@ func (all *hostPrograms) signalOrphans(group int32, sig syscall.Signal) error {
 	}
 	for _, p := range all.bySerial {
 		if p.group == group && p.hasEnded() {
-			_ = unix.Kill(-p.pid, sig) // likewise
+			_ = unix.Kill(-p.leader, sig) // likewise
 		}
 	}
 	return nil

@@ -29,12 +29,13 @@ type hostPrograms struct {
 }
 
 type hostProgram struct {
-	// pid is that of its process group too. It is reaped only when it is forgotten, so that no other can have that number.
-	pid    int
-	group  int32 // in the job
-	ended  chan struct{}
-	status abi.WaitStatus
-	pipes  map[int]*programPipe // by the program's descriptor
+	// leader is that of the process group in which it has begun: itself, or a zombie. Both are reaped only when it is forgotten,
+	// so that no other can have those numbers.
+	pid, leader int
+	group       int32 // in the job
+	ended       chan struct{}
+	status      abi.WaitStatus
+	pipes       map[int]*programPipe // by the program's descriptor
 	// open counts the calls that are yet to come, each the last of its kind, before it can be forgotten.
 	open int
 }
@@ -51,7 +52,9 @@ func (all *hostPrograms) close() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, p := range all.bySerial {
-		_, _ = unix.Kill(p.pid, unix.SIGKILL), unix.Kill(-p.pid, unix.SIGKILL) // it may have left its group, or become another user's
+		_ = p.signal(unix.SIGKILL, true)    // it may have become another user's
+		_ = unix.Kill(-p.pid, unix.SIGKILL) // or have been in a group of its own for a while
+		p.reapLeader()
 		p.closePipes()
 	}
 	for _, g := range all.left {
@@ -134,18 +137,29 @@ func (all *hostPrograms) signal(serial uint64, sig syscall.Signal, group bool) e
 	if p == nil {
 		return unix.ESRCH
 	}
-	target := p.pid
-	if its, _ := unix.Getpgid(p.pid); group && its == p.pid {
-		target = -p.pid
-	}
-	err := unix.Kill(target, sig)
+	err := p.signal(sig, group)
 	// Its parent has not seen it stop, and so would never have it go on and take a signal that asks for its end.
 	var stop unix.Siginfo
 	if slices.Contains([]syscall.Signal{unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGHUP}, sig) &&
 		unix.Waitid(unix.P_PID, p.pid, &stop, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && stop.Signo != 0 {
-		err = unix.Kill(target, unix.SIGCONT)
+		err = p.signal(unix.SIGCONT, group)
 	}
 	return err
+}
+
+// signal reaches the program once, whatever group it has gone to.
+func (p *hostProgram) signal(sig syscall.Signal, group bool) error {
+	if !group {
+		return unix.Kill(p.pid, sig)
+	}
+	err := unix.Kill(-p.leader, sig)
+	switch its, _ := unix.Getpgid(p.pid); its {
+	case p.leader:
+		return err
+	case p.pid:
+		return unix.Kill(-p.pid, sig)
+	}
+	return unix.Kill(p.pid, sig)
 }
 
 func (all *hostPrograms) release(serial uint64, p *hostProgram) {
@@ -155,6 +169,7 @@ func (all *hostPrograms) release(serial uint64, p *hostProgram) {
 		p.closePipes()
 		delete(all.bySerial, serial)
 		_, _ = unix.Wait4(p.pid, nil, unix.WNOHANG, nil) // its status is known
+		p.reapLeader()
 		all.keepGroup(p)
 	}
 }
@@ -172,6 +187,9 @@ func (all *hostPrograms) start(serial uint64, program *message.HostProgram) erro
 	if all.bySerial == nil {
 		err = unix.EIO
 	}
+	if err == nil && !program.LeadsGroup {
+		p.leader, err = makeZombie(0)
+	}
 	if err == nil {
 		started := make(chan error)
 		go p.run(program, files, started)
@@ -179,8 +197,10 @@ func (all *hostPrograms) start(serial uint64, program *message.HostProgram) erro
 	}
 	if err != nil {
 		p.closePipes()
+		p.reapLeader()
 		return err
 	}
+	p.leader = cmp.Or(p.leader, p.pid)
 	p.open, all.bySerial[serial] = len(p.pipes)+1, p
 	return nil
 }
@@ -252,8 +272,8 @@ func (p *hostProgram) run(program *message.HostProgram, files []uintptr, started
 			return
 		}
 	}
-	// In a group of its own, it gets the keyboard's signals only by way of the job.
-	attributes := &syscall.ProcAttr{Dir: program.Dir, Env: program.Env, Files: files, Sys: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}}
+	// In a new group, it gets the keyboard's signals only by way of the job.
+	attributes := &syscall.ProcAttr{Dir: program.Dir, Env: program.Env, Files: files, Sys: &syscall.SysProcAttr{Setpgid: true, Pgid: p.leader, Pdeathsig: syscall.SIGKILL}}
 	var err error
 	if hasUmask && program.MostFileSize == math.MaxInt64 && !hasTerminal() {
 		p.pid, err = syscall.ForkExec(program.Path, program.Args, attributes)

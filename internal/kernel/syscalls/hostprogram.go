@@ -68,6 +68,7 @@ func (h *hostExec) prepare(c *Call) error {
 		}
 		program := message.HostProgram{Path: a.Exe, Dir: dir, Args: a.Command.Argv, Env: a.Command.Env, Umask: a.FS.Umask}
 		program.NoNewPrivileges, program.MostFileSize, program.ProcessGroup = c.Thread.NoNewPrivileges, limit.Bytes(), int32(a.Group)
+		program.LeadsGroup = a.Group == p.PID
 		h.request = &job.RunOnHost{Job: p.Job, PID: p.PID, Program: program, By: c.Thread.Credentials, Limit: limit}
 	}
 	for ; h.next < min(p.Files.Span(), message.MostHostDescriptor+1); h.next, h.ask = h.next+1, (node.Ask{}) {

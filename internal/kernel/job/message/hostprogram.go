@@ -13,6 +13,8 @@ type HostProgram struct {
 	Descriptors  []HostDescriptor
 	// ProcessGroup is that of its process in the job.
 	ProcessGroup int32
+	// LeadsGroup says that the process leads that, and so the program is to lead one too.
+	LeadsGroup bool
 }
 
 // A HostDescriptor is one that a HostProgram begins with.
