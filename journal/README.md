@@ -157,6 +157,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [rounds.md](rounds.md): rounds, barriers and pipelines of threads, and what is left of linkers' overhead.
 - [a-jobs-silence.md](a-jobs-silence.md): a write to an open file waits for earlier output, under a grant that a print recalls.
 - [opens-that-send-nothing.md](opens-that-send-nothing.md): retained descriptors, late closes and looking ahead in folders.
+- [a-folders-cache-asks-first.md](a-folders-cache-asks-first.md): dormant names, sweeps, and outputs that go to the disk.
 - [finding-races.md](finding-races.md): short turns, the director that makes a seed one run, and the weak memory model.
 - [a-compiler-teams-trial.md](a-compiler-teams-trial.md): each goal for races and harnesses with its figure and its miss; twins, others' files, and threads that start together.
 

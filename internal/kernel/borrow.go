@@ -179,8 +179,9 @@ func (b *borrower) conclude(n *node.Node) {
 func (b *borrower) resolve(n *node.Node, sum *loan, filesToBlame bool) {
 	m := vm.Of(n)
 	charged := sum.Charged + m.Demand()
+	mayRefuse := filesToBlame || !m.Overdrawn() && m.Demand() > 0 && sum.Refusable+m.Demand() > leastForFiles(n)
 	switch j := judge(n, &sum.Holdings, charged); {
-	case !filesToBlame && (j.beyond.Freeing || len(j.beyond.Jobs) > 0):
+	case !mayRefuse && (j.beyond.Freeing || len(j.beyond.Jobs) > 0):
 		b.kill(n, &j.beyond)
 	case (filesToBlame || m.Demand() > 0) && !j.admitsFiles(n, sum.Refusable+m.Demand(), charged, filesToBlame):
 		if m.Refuse(); m.Overdrawn() {
@@ -251,6 +252,8 @@ type makeRoom struct {
 	ask        askLoan
 	owning     node.Round
 	homecoming vm.Homecoming
+	stored     bool
+	shedding   fs.Shedding
 	exile      vm.Exile
 }
 
@@ -268,9 +271,17 @@ func (r *makeRoom) Serve(t *node.Task) (any, error) {
 	if err := r.homecoming.Step(t, r.ask.Bytes); err != nil {
 		return nil, err
 	}
-	countOverhead(n)
-	m.DropCopies()
-	stored := m.StoreFiles(r.ask.Bytes) || r.homecoming.Sent > 0
+	if !r.shedding.IsUnderWay() {
+		countOverhead(n)
+		m.DropCopies()
+		r.stored = m.StoreFiles(r.ask.Bytes) || r.stored || r.homecoming.Sent > 0
+	}
+	if !r.stored || r.shedding.IsUnderWay() {
+		if err := r.shedding.Step(t, r.ask.Bytes); err != nil {
+			return nil, err
+		}
+		countOverhead(n)
+	}
 	relieved := t.From == n.ID && !m.Short()
 	if relieved {
 		m.Borrowed(0) // those who wait go on, before the copies come back
@@ -278,7 +289,7 @@ func (r *makeRoom) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	l := r.ask.answer(t)
-	l.Bytes, l.Freeing = l.Bytes+r.exile.Lent, l.Freeing || relieved || stored
+	l.Bytes, l.Freeing = l.Bytes+r.exile.Lent, l.Freeing || relieved || r.stored || r.shedding.More
 	return l, nil
 }
 

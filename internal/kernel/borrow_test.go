@@ -37,6 +37,12 @@ func TestBlame(t *testing.T) {
 	onSmallPool(t, []greed{{args: "freed 0"}, {args: "inodes 1"}, {args: "pipes 6"}})
 }
 
+// A call that wants more for files than their eighth is refused, whoever holds most.
+func TestNobodyIsKilledForAWrite(t *testing.T) {
+	t.Parallel()
+	onSmallPool(t, []greed{{args: "sleeper 8"}})
+}
+
 // Pages that other kernels have stored to go to the disk, by way of their file's home.
 func TestMappedOutputsCanOutgrowThePool(t *testing.T) {
 	t.Parallel()
@@ -57,7 +63,7 @@ func TestCopiesMakeWay(t *testing.T) {
 // When the chip is full a call fails or a process dies, soon, and the next one runs.
 func TestAFullChipGoesOn(t *testing.T) {
 	t.Parallel()
-	eachOnSmallPool(t, greed{args: "killed_writer 10"}, greed{args: "signalled 0"}, greed{args: "mapped 0"}, greed{args: "attach 1"})
+	eachOnSmallPool(t, greed{args: "killed_writer 15"}, greed{args: "signalled 0"}, greed{args: "mapped 0"}, greed{args: "attach 1"})
 }
 
 // Nothing is killed for pages that it has not touched, or for copies of its own.

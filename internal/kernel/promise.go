@@ -89,5 +89,8 @@ func (j *judgement) admitsFiles(n *node.Node, files, charged uint64, toBlame boo
 	if toBlame {
 		charged += n.PoolSize() / 4
 	}
-	return charged <= j.promised || files <= n.PoolSize()/8
+	return charged <= j.promised || files <= leastForFiles(n)
 }
+
+// leastForFiles is the part of a pool for which a process may be killed. A call that wants more for them is refused.
+func leastForFiles(n *node.Node) uint64 { return n.PoolSize() / 8 }

@@ -66,6 +66,9 @@ func (c *claim) lock(t *node.Task, p place) error {
 	if err := c.slot.line.Lock(t); err != nil {
 		return err
 	}
+	if c.slot.dormant != nil { // a call's second claim does not wait for names
+		return wakeIn(t.Node, p.Dir, p.Name)
+	}
 	loan := c.shard.lentWith(t.Node, c.slot.name)
 	if loan == nil {
 		return nil
@@ -95,8 +98,8 @@ func (c *claim) join(t *node.Task, p place) error {
 	case !sh.hasShare(n, p.Name):
 		return errSpread
 	}
-	if p.Dir.Volume.Kind == Live && p.Name != ".." {
-		gatewayPart.Of(n).unpackIfEvicted(n, p.Dir)
+	if p.Dir.Volume.Kind == Live && isUnknown(n, sh, p.Name) {
+		return errBusy
 	}
 	c.shard, c.slot = sh, sh.slot(n, p.Name)
 	if c.slot.claims++; c.slot.claims == 1 {

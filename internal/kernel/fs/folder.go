@@ -24,7 +24,7 @@ import (
 // This file has the gateway's state, and mounts. folder_naming.go says which folder a new job gets, and folder_terms.go which server.
 // folder_server.go has the conversation with a server, and folder_journal.go the
 // changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go, folder_sparse.go and folder_ahead.go, brought
-// up to date in folder_merge.go, written through in folder_names.go and folder_made.go, and put away in folder_evict.go. At a file's home, folder_edit.go
+// up to date in folder_merge.go, written through in folder_names.go and folder_made.go, and put away as folder_shed.go, folder_evict.go, folder_dormant.go, folder_packed.go and folder_forget.go say. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
 // folder_open.go, folder_retained.go, folder_kept.go and folder_held.go the files that are open. folder_heartbeat.go says for how long the cache may be used,
@@ -45,6 +45,10 @@ type gateway struct {
 	files  shelf.Map[node.Name, *hostFile] // by inode
 	inodes shelf.Map[hostKey, *inodeName]
 	packed shelf.Map[hostKey, *packedListing]
+	// packedNames counts the entries of those, and reserved is the room that is kept for listings on their way.
+	packedNames int
+	reserved    uint64
+	sweep       *sweep // or nil
 
 	// orphans are the directories that the host has taken away from where they were. They may turn up elsewhere.
 	orphans []node.Name
@@ -62,6 +66,8 @@ type gateway struct {
 	// clock orders what is asked of servers and what is heard from them.
 	clock uint64
 	inbox []node.Request
+	// inboxMovedAt is when its first request became that.
+	inboxMovedAt int64
 	// changed wakes all that wait for anything here.
 	changed node.Queue
 }
@@ -98,8 +104,9 @@ type folder struct {
 	// anchors are those of its mounts' jobs, and blocked the mounts whose anchors have been told that they wait for a server.
 	anchors map[uint32]node.ID
 	blocked []uint32
-	// partial is the beginning of a Listing that comes in parts.
-	partial *foldermsg.Listing
+	// partial is the beginning of a Listing that comes in parts, and partialNames counts the entries that have come.
+	partial      *foldermsg.Listing
+	partialNames int
 	// batch has those that wait for the next.
 	batch []*listingMerge
 	// toldInUse is as in the last Idle.
@@ -449,6 +456,6 @@ func (o noteOwner) Deliver(n *node.Node, _ node.ID) {
 // folderLeftovers is zero on a kernel once no folder is served or mounted.
 func folderLeftovers(n *node.Node) int {
 	g, w := gatewayPart.Of(n), writerPart.Of(n)
-	return len(g.folders) + len(g.mounts) + g.files.Len() + g.inodes.Len() + g.packed.Len() + len(g.inbox) + len(w.dirty) + len(w.enrolments) + w.naming +
+	return len(g.folders) + len(g.mounts) + g.files.Len() + g.inodes.Len() + g.packed.Len() + cacheOverhead(n) + len(g.inbox) + len(w.dirty) + len(w.enrolments) + w.naming +
 		len(openFilesPart.Of(n).counts) + len(retainedPart.Of(n).in)
 }

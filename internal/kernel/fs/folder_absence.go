@@ -159,7 +159,7 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 	const atOnce = 64
 	n, g, f := t.Node, gatewayPart.Of(t.Node), r.folder
 	if !r.begun {
-		r.begun, r.left = true, slices.Clone(f.directories)
+		r.begun, r.left = true, g.directoriesToRelist(n, f)
 		for _, file := range slices.SortedFunc(maps.Keys(f.locked), compareInodes) {
 			r.round.Ask(t, n.ID, &relock{folder: f, file: file})
 		}

@@ -103,6 +103,7 @@ func (a *lookahead) beneath(dir node.Name, after uint64) {
 // offerAhead has the first of what a walk will open in a directory retained.
 func (g *gateway) offerAhead(n *node.Node, f *folder, dir node.Name) {
 	if sh := part.Of(n).shards.Look(dir); sh != nil && g.isDirectory(dir) {
+		g.wakeIfSmall(n, f, dir)
 		reads := f.walk.reads && f.retention.hasRoomAhead()
 		if g.offer(n, f, dir, sh.slots.added.next(0, retainedAtOnce), func(e Entry) bool { return e.isDir() || reads && e.Type == abi.S_IFREG }) {
 			g.send(n, f)

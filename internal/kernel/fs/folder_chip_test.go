@@ -35,6 +35,10 @@ type liveChip struct {
 	restartsOthers bool
 	// paused stops all servers.
 	paused bool
+	// sweeps, unless it is 0, has the gateway give up all that it can after one in so many messages.
+	sweeps int
+	// unsynced has the files of which the host's disk lacked a change after the last message.
+	unsynced map[node.Name]hostFile
 }
 
 const testGateway = 1
@@ -106,6 +110,10 @@ func (c *liveChip) stepAny() bool {
 	if c.fault != nil {
 		c.fault()
 	}
+	if c.sweeps > 0 && c.random.IntN(c.sweeps) == 0 {
+		c.sweep()
+	}
+	defer c.auditGateway()
 	for _, i := range c.random.Perm(2*len(c.servers) + 2) {
 		if i >= 2*len(c.servers) {
 			if c.DeliverAny(c.random) {
@@ -259,7 +267,7 @@ func (f *fakeFile) dump() (lines []string) {
 // end unmounts the folders, and checks that nothing is left once their servers have gone.
 func (c *liveChip) end() {
 	c.t.Helper()
-	c.fault = nil
+	c.fault, c.sweeps = nil, 0
 	for _, v := range c.mounts {
 		UnmountFolder(c.Nodes[0], v)
 	}

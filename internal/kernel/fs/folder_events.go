@@ -27,10 +27,15 @@ type transition struct {
 	moved, told bool
 }
 
-// noteTransition goes before the name is changed. Names that the chip only learns of have not changed.
-func (m *listingMerge) noteTransition(n *node.Node, g *gateway, at hostName, old, now Entry, story foldermsg.Story) {
+// isTold reports whether watchers may be told of the change of a name that had an entry. Names that the chip only learns of have not changed.
+func (g *gateway) isTold(n *node.Node, at hostName, old Entry) bool {
 	d := g.files.Look(at.Dir).directory
-	if !n.Watching || old == now || !old.exists() && !d.listed && d.vouched[at.Name] == 0 {
+	return n.Watching && (old.exists() || d.listed || d.vouched[at.Name] != 0)
+}
+
+// noteTransition goes before the name is changed.
+func (m *listingMerge) noteTransition(n *node.Node, g *gateway, at hostName, old, now Entry, story foldermsg.Story) {
+	if old == now || !g.isTold(n, at, old) {
 		return
 	}
 	change := &transition{at: at, old: old, now: now, story: story}

@@ -3,253 +3,388 @@ package fs
 import (
 	"maps"
 	"slices"
-	"strings"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
 
-// A tree may have millions of files, and a shard's name with its inode and its record takes about a kilobyte. So a directory that
-// has only been fetched ahead stays packed, as it was listed, and the files of those that were listed longest ago are packed again.
+// A tree may have millions of files. So the names that woke longest ago go back to sleep (folder_dormant.go), and for want of memory
+// all do that can (folder_shed.go).
+//
+// Invariant: a file is evicted only while it is open nowhere, and the host has all that the chip knows of it. Its inode goes in the step that finds so.
+// A call that has only looked it up then meets ESTALE, and starts again.
+//
+// Invariant: a directory is evicted only while no job could have looked it up. A walk holds nothing, and takes one that has gone to be removed.
 
-func init() { codec.Register((*eviction)(nil), recallFiles{}, (*pageDrop)(nil), dropPages{}) }
+func init() { codec.Register((*eviction)(nil), (*retirement)(nil), idleFiles{}, recallFiles{}) }
 
-// A packedListing has names of a directory that are not in its shard.
-type packedListing struct {
-	entries []packedEntry // sorted by name
-	// folders are those whose servers count on the chip to remember it.
-	folders []uint32
-}
-
-func (*packedListing) Settled() bool { return true }
-
-type packedEntry struct {
-	foldermsg.Entry
-	// position is the one that it had in the shard, or 0.
-	position uint64
-}
-
-func (e packedEntry) compare(name string) int { return strings.Compare(e.Name, name) }
-
-// packListing takes in a listing of a directory that no job has used.
-func (g *gateway) packListing(f *folder, key hostKey, l *foldermsg.Listing) {
-	p := g.packed.Get(key)
-	switch {
-	case p == nil && !l.Whole:
-		return
-	case p == nil:
-		p = new(packedListing)
-		g.packed.Set(key, p)
-	}
-	if l.Whole {
-		p.entries = make([]packedEntry, 0, len(l.Entries))
-	}
-	if !slices.Contains(p.folders, f.number) {
-		p.folders, f.packed = append(p.folders, f.number), append(f.packed, key)
-	}
-	for _, name := range l.Gone {
-		if i, found := slices.BinarySearchFunc(p.entries, name, packedEntry.compare); found {
-			p.entries = slices.Delete(p.entries, i, i+1)
-		}
-	}
-	for _, e := range l.Entries {
-		if i, found := slices.BinarySearchFunc(p.entries, e.Name, packedEntry.compare); found {
-			p.entries[i].Entry = e
-		} else {
-			p.entries = slices.Insert(p.entries, i, packedEntry{Entry: e})
-		}
-	}
-}
-
-// unpack puts a directory's packed names in its shard, if it has any. Nothing of such a directory is granted.
-func (g *gateway) unpack(n *node.Node, f *folder, name node.Name) {
-	dir := g.files.Look(name)
-	p := g.packed.Look(dir.key())
-	if p == nil || dir.directory.listed {
-		return
-	}
-	g.packed.Delete(dir.key())
-	d, sh := g.files.Get(name).directory, part.Of(n).shards.Get(name)
-	d.listed, d.evicted = true, false
-	g.clock++
-	for _, number := range p.folders {
-		d.news.note(number, g.clock)
-	}
-	n.Charge(256 * len(p.entries))
-	for i := range p.entries {
-		e, at := &p.entries[i], hostName{name, p.entries[i].Name}
-		file := g.recogniseAt(f, Entry{}, &e.Stat)
-		if known := g.files.Look(file); known == nil {
-			file = g.addFile(n, f, &e.Stat)
-		} else if known.directory != nil && (len(known.names) > 0 || g.isBeneath(name, file) || g.isMoving(name)) {
-			g.doubt(n, f, at)
-			continue
-		} else if len(known.names) == 0 {
-			g.doubt(n, f, at)
-		}
-		if g.isDirectory(file) {
-			postRecalls(n, file)
-		}
-		if e.position != 0 { // a listing that is under way must find it where it was
-			sl := sh.slot(n, e.Name)
-			sl.position = e.position
-			sh.slots.added.add(sl)
-			sh.class(sl.class).size++
-		}
-		g.putName(n, at, g.files.Look(file).entryWith(file, &e.Stat))
-	}
-	sh.slots.added.sort()
-	g.noteListed(f, name, 0)
-	g.noteCached(n, name, len(p.entries))
-}
-
-// unpackIfEvicted is for a call's second claim, which does not wait for names: its directory may have been evicted since the first.
-func (g *gateway) unpackIfEvicted(n *node.Node, dir Ref) {
-	if f := g.folder(dir.Volume.Number); f != nil && g.isDirectory(dir.Inode) {
-		g.unpack(n, f, dir.Inode)
-	}
-}
-
-// A cacheQueue has the directories to which files of the host's have been added, oldest first.
-// It has each only once, or the unpacking of a large one could evict that again.
+// A cacheQueue has the names that have been given inodes for files of the host's, oldest first.
 type cacheQueue struct {
 	added []cachedFiles
 	files int
 }
 
 type cachedFiles struct {
-	dir   node.Name
-	files int
-	time  int64
+	dir       node.Name
+	positions positionRange
+	files     int
+	time      int64
 }
 
-// The gateway keeps mostCached files unpacked, and the last leastCached directories however large they are. Tests lower them.
-var mostCached, leastCached = 1 << 15, 16
+// The gateway keeps mostCached files awake, and the last leastCached companies however large they are. Tests lower them.
+var mostCached, leastCached = 1 << 15, 2
 
 // noteCached evicts nothing that was added since the kernel last heard anything, or two calls could evict each other's names for ever.
-func (g *gateway) noteCached(n *node.Node, dir node.Name, files int) {
-	if files == 0 {
+// The queue has each company only once, or the waking of a large one could evict that again.
+func (g *gateway) noteCached(n *node.Node, dir node.Name, positions positionRange, files int) {
+	if files <= 0 {
 		return
 	}
 	c := &g.cache
 	c.files += files
-	if i := slices.IndexFunc(c.added, func(earlier cachedFiles) bool { return earlier.dir == dir }); i >= 0 {
+	if i := slices.IndexFunc(c.added, func(earlier cachedFiles) bool { return earlier.dir == dir && earlier.positions == positions }); i >= 0 {
 		files += c.added[i].files
 		c.added = slices.Delete(c.added, i, i+1)
 	}
-	c.added = append(c.added, cachedFiles{dir, files, n.LearntTime()})
+	c.added = append(c.added, cachedFiles{dir, positions, files, n.LearntTime()})
 	for c.files > min(mostCached, int(n.Self().Memory/inodeOverhead/4)) && len(c.added) > leastCached && c.added[0].time < n.LearntTime() {
-		g.post(n, &eviction{dir: c.added[0].dir})
+		g.post(n, &eviction{dir: c.added[0].dir, left: c.added[0].positions})
 		c.added, c.files = c.added[1:], c.files-c.added[0].files
 	}
 }
 
-// An eviction packs the files of a directory that are as the host has them, and not in use. It is served from the inbox.
+// An eviction puts some names of a directory to sleep, a batch at a time. It is served from the inbox.
 type eviction struct {
-	dir node.Name
+	dir  node.Name
+	left positionRange
+	// thorough takes in directories, and the files that guests have made or written. It then forgets the names too, if it can.
+	thorough bool
 
-	begun  bool
-	files  []Listed // whose turns it has
+	batch *evictionBatch
+	// freed is about the memory that has come free, and freedAfar says that some of it is other kernels'.
+	freed     uint64
+	freedAfar bool
+}
+
+// mostInBatch bounds the turns that an eviction has at a time.
+const mostInBatch = 1024
+
+type evictionBatch struct {
+	names  []Listed
 	freeze freeze
+	here   retirement
+	// afar asks the other homes. Nothing can be undone that they do, so the names of their files are claimed meanwhile.
+	afar   node.Round
+	others []retiree
+	claims []*claim
 }
 
 func (e *eviction) Serve(t *node.Task) (any, error) {
-	n, s, g := t.Node, part.Of(t.Node), gatewayPart.Of(t.Node)
-	if !e.begun {
-		if !g.isQuiet(n, e.dir) {
-			return nil, nil
+	g := gatewayPart.Of(t.Node)
+	for e.batch != nil || e.begin(t, g) {
+		b := e.batch
+		if err := b.freeze.round.Wait(); err != nil {
+			return nil, err
 		}
-		e.begun = true
-		e.recall(t, g)
-	}
-	if err := e.freeze.round.Wait(); err != nil {
-		return nil, err
-	}
-	quiet, packed := g.isQuiet(n, e.dir), new(packedListing)
-	for _, l := range e.files {
-		name, in := l.Entry.Inode, s.inodes.Get(l.Entry.Inode)
-		for _, holder := range slices.Clone(in.line.Holders()) {
-			in.line.Remove(holder)
+		if b.afar.Len() == 0 {
+			b.askHomes(t, g)
 		}
-		s.endTurn(t, name, in)
-		if quiet && s.shards.Look(e.dir).entry(l.Name) == l.Entry && g.isEvictable(n, name) {
-			packed.entries = append(packed.entries, packedEntry{foldermsg.Entry{Name: l.Name, Stat: hostStat(g.files.Look(name), in, l.Entry.Traits)}, l.Position})
-			g.putName(n, hostName{e.dir, l.Name}, Entry{})
-			g.release(n, name)
-			delete(g.files.Get(e.dir).directory.vouched, l.Name)
+		if b.afar.Wait() != nil || b.here.recalls.Wait() != nil {
+			return nil, node.ErrWait
 		}
+		e.finish(t, g)
+		b.freeze.thaw(g)
+		e.batch = nil
 	}
-	if len(packed.entries) > 0 && g.files.Look(e.dir).directory.listed {
-		slices.SortFunc(packed.entries, func(a, b packedEntry) int { return a.compare(b.Name) })
-		dir := g.files.Get(e.dir)
-		dir.directory.listed, dir.directory.evicted = false, true
-		g.packed.Set(dir.key(), packed)
-	}
-	e.freeze.thaw(g)
 	return nil, nil
 }
 
-// recall takes back the directory's names and its files' attributes, which shows who has them open.
-func (e *eviction) recall(t *node.Task, g *gateway) {
-	s, held := part.Of(t.Node), map[node.ID][]node.Name{}
-	for sl := range s.shards.Look(e.dir).slots.added.all() {
-		if g.isEvictable(t.Node, sl.entry.Inode) {
-			line := &s.inodes.Get(sl.entry.Inode).line
-			_ = line.Lock(t) // nobody has the turn
-			for _, holder := range line.Holders() {
-				held[holder] = append(held[holder], sl.entry.Inode)
-			}
-			e.files = append(e.files, Listed{Position: sl.position, Name: sl.name, Entry: sl.entry})
+// begin chooses the next batch, and reports whether there is one. It takes back the directory's names and its files' attributes.
+func (e *eviction) begin(t *node.Task, g *gateway) bool {
+	n, b := t.Node, &evictionBatch{here: retirement{Written: e.thorough}}
+	if e.left.isEmpty() || !g.isQuiet(n, e.dir) {
+		return false
+	}
+	sh, rest := part.Of(n).shards.Look(e.dir), e.left
+	e.left = positionRange{}
+	for sl := range sh.slots.added.within(rest) {
+		if n.Ticks++; len(b.names) == mostInBatch {
+			e.left = positionRange{sl.position - 1, rest.last}
+			break
+		} else if !e.mayEvict(n, g, sl) {
+			continue
+		}
+		file := retiree{sl.entry.Inode, g.files.Look(sl.entry.Inode).flushes}
+		if b.names = append(b.names, Listed{Name: sl.name, Entry: sl.entry}); file.Inode.Home == n.ID {
+			b.here.Files = append(b.here.Files, file)
+			continue
+		}
+		c := new(claim)
+		_ = c.lock(t, place{Dir: sh.dir, Name: sl.name}) // nobody has the turn
+		b.others, b.claims = append(b.others, file), append(b.claims, c)
+	}
+	if e.thorough && e.left.isEmpty() && len(b.names) == sh.awake() && g.mayForgetNames(n, e.dir) { // this shows whether it is open
+		b.here.Files = append(b.here.Files, retiree{e.dir, g.files.Look(e.dir).flushes})
+	}
+	if len(b.names)+len(b.here.Files) == 0 {
+		return false
+	}
+	e.batch = b
+	b.freeze.add(t, e.dir)
+	b.here.recall(t)
+	return true
+}
+
+func (b *evictionBatch) askHomes(t *node.Task, g *gateway) {
+	homes := map[node.ID][]retiree{}
+	for _, file := range b.others {
+		if name := file.Inode; !g.isReleased(name) && !isWatched(t.Node, name) {
+			homes[name.Home] = append(homes[name.Home], file)
 		}
 	}
-	if len(e.files) > 0 {
-		e.freeze.add(t, e.dir)
-	}
-	for _, holder := range slices.Sorted(maps.Keys(held)) {
-		e.freeze.round.Ask(t, holder, recallFiles{held[holder]})
+	for _, home := range slices.Sorted(maps.Keys(homes)) {
+		b.afar.Ask(t, home, &retirement{Files: homes[home], Written: true})
 	}
 }
 
-// isQuiet reports whether a directory is listed, and nothing is being done in it. Nothing is evicted while a server is
-// away, since the records say what has been read under its locks.
+func (e *eviction) finish(t *node.Task, g *gateway) {
+	n, b := t.Node, e.batch
+	idle := b.here.settle(t)
+	for i := range b.afar.Len() {
+		answer, _ := b.afar.Answer(i)
+		maps.Copy(idle.Stats, answer.(idleFiles).Stats)
+	}
+	for _, l := range b.names {
+		stat, isIdle := idle.Stats[l.Entry.Inode]
+		if !isIdle || !g.isDirectory(e.dir) {
+			continue
+		}
+		sl, isAfar := part.Of(n).shards.Look(e.dir).slots.byName.Look(l.Name), l.Entry.Inode.Home != n.ID
+		if sl != nil && sl.entry == l.Entry && (isAfar || g.isQuiet(n, e.dir) && e.mayEvict(n, g, sl)) {
+			e.freed += g.putToSleep(n, hostName{e.dir, l.Name}, l.Entry, stat)
+			e.freedAfar = e.freedAfar || isAfar
+		}
+	}
+	for _, c := range slices.Backward(b.claims) {
+		_ = c.release(t, nil)
+	}
+	if _, isIdle := idle.Stats[e.dir]; isIdle && g.isQuiet(n, e.dir) && g.mayForgetNames(n, e.dir) {
+		e.freed += g.forgetNames(n, e.dir)
+	}
+}
+
+// putToSleep is given what the inode has for a Stat. It returns about how many bytes that frees.
+func (g *gateway) putToSleep(n *node.Node, at hostName, e Entry, stat foldermsg.Stat) uint64 {
+	file := g.files.Look(e.Inode)
+	stat.ID, stat.Version, stat.Target, stat.Shift, stat.Traits = file.seen.ID, file.seen.Version, file.target, file.shift, e.Traits
+	dormant := &dormantFile{stat: stat, news: file.news, wasListed: file.directory != nil && len(file.directory.checks) > 0}
+	if !g.putDormant(n, at, dormant) {
+		return 0
+	}
+	if file.directory != nil {
+		g.dropTrees(n, e.Inode)
+	} else {
+		g.release(n, e.Inode)
+	}
+	return inodeOverhead - dormantOverhead
+}
+
+// isQuiet reports whether a directory's names may be evicted. None is while a server is away, since it could not be had again.
 func (g *gateway) isQuiet(n *node.Node, name node.Name) bool {
 	if !g.isDirectory(name) {
 		return false
 	}
-	dir, sh := g.files.Look(name), part.Of(n).shards.Look(name)
+	dir := g.files.Look(name)
 	isAway := func(c listedFor) bool {
 		return !g.folder(c.Folder).reachable() || g.folder(c.Folder).absence.catchingUp > 0
 	}
-	d := dir.directory
-	return (d.listed || d.vouched != nil && !d.evicted) && len(d.pending)+len(d.doubts)+len(sh.claimed) == 0 && sh.phase == inUse && dir.seen.ID != foldermsg.FileID{} &&
-		!slices.ContainsFunc(d.checks, isAway)
+	return part.Of(n).shards.Look(name).phase == inUse && dir.seen.ID != foldermsg.FileID{} && !slices.ContainsFunc(dir.directory.checks, isAway)
 }
 
-func (g *gateway) isEvictable(n *node.Node, name node.Name) bool {
-	s, file := part.Of(n), g.files.Look(name)
-	in := s.inodes.Look(name)
-	if in == nil || !file.isTheHosts() || file.directory != nil || file.links != 1 || len(file.names) != 1 || file.overlooked || g.unanswered(file.lastChange) {
+// mayEvict has the gateway's conditions for a name. isIdle has those of the file's home.
+func (e *eviction) mayEvict(n *node.Node, g *gateway, sl *slot) bool {
+	name, d := sl.entry.Inode, g.files.Look(e.dir).directory
+	file := g.files.Look(name)
+	_, isPending := d.pending[sl.name]
+	_, inDoubt := d.doubts[sl.name]
+	switch {
+	case file == nil || sl.claims > 0 || isPending || inDoubt || !g.isAsOnHost(file) || isWatched(n, name) || g.isHeldApartFrom(nil, name):
 		return false
+	case file.directory != nil:
+		return e.thorough && g.isBeyondReach(n, name)
+	case file.isTheHosts():
+		return true
 	}
-	if in.live.filler != 0 || in.Extended && slices.ContainsFunc(in.xattrs.list, func(x Xattr) bool { return !isUserXattr(x) }) { // the host has neither
-		return false
-	}
-	return in.object == nil && !in.isOpen() && !in.line.Busy() && in.owners == nil && in.UID == cred.NoID && in.GID == cred.NoID &&
-		in.live.fetching == 0 && !in.hasPrinters() && writerPart.Of(n).dirty[name] == nil && !isWatched(n, name)
+	f := g.sharer(e.dir, nil)
+	return e.thorough && f != nil && len(file.names) == 1 && file.number == g.numberFor(f, file.seen.ID, 0)
 }
 
-func hostStat(file *hostFile, in *inode, traits foldermsg.Traits) foldermsg.Stat {
-	content, pack := in.Content, foldermsg.Pack{}
+// isAsOnHost reports whether the host's disk has a file just as the gateway last knew it.
+func (g *gateway) isAsOnHost(file *hostFile) bool {
+	if f := g.folder(file.lastChange.folder); f != nil && f.journal.synced < file.lastChange.number {
+		return false
+	}
+	return file.seen.ID != foldermsg.FileID{} && (file.directory != nil || file.seen.Version != foldermsg.Version{}) &&
+		file.moving == 0 && file.refusal == 0 && !file.overlooked && !file.lags && !file.sharing.presumed
+}
+
+// isBeyondReach reports whether a directory has no names, is no folder's top, and cannot be known to any job that is left.
+func (g *gateway) isBeyondReach(n *node.Node, dir node.Name) bool {
+	sh := part.Of(n).shards.Look(dir)
+	return sh.present+len(sh.claimed) == 0 && !slices.ContainsFunc(g.folders, func(f *folder) bool {
+		return f.top == dir || f.listers[dir] != nil || g.mayKnow(f, dir)
+	})
+}
+
+// mayKnow reports whether a folder's jobs may have looked a directory up.
+func (g *gateway) mayKnow(f *folder, name node.Name) bool {
+	dir := g.files.Look(name)
+	parent := g.files.Look(dir.parent()).directory
+	switch {
+	case f.mounts+len(f.stragglers)+len(f.held)+f.tracing == 0, f.name.Account != dir.account:
+		return false
+	case dir.directory.lostAt != 0: // it has been elsewhere
+		return true
+	case !g.isBeneath(name, f.top) && parent.checks.index(f.number) < 0:
+		return false
+	}
+	mayHaveUsed := func(mount uint32) bool { return mount <= parent.usedUpTo }
+	return f.name.Sparse || f.outlived || f.mounts == 0 || f.tracing > 0 ||
+		slices.ContainsFunc(slices.Sorted(maps.Keys(f.anchors)), mayHaveUsed) || slices.ContainsFunc(slices.Sorted(maps.Keys(f.stragglers)), mayHaveUsed)
+}
+
+// noteUsed is told each mount that may come to know a directory's names.
+func (g *gateway) noteUsed(dir node.Name, mount uint32) {
+	if file := g.files.Look(dir); file != nil && file.directory.usedUpTo < mount {
+		g.files.Get(dir).directory.usedUpTo = mount
+	}
+}
+
+// mayForgetNames reports whether a directory's dormant names are of no more use than to save a listing. Its files may turn dormant first.
+func (g *gateway) mayForgetNames(n *node.Node, name node.Name) bool {
+	d, sh := g.files.Look(name).directory, part.Of(n).shards.Look(name)
+	return sh.present > 0 && len(d.pending)+len(d.doubts) == 0 && !isWatched(n, name) &&
+		!slices.ContainsFunc(g.folders, func(f *folder) bool { return f.listers[name] != nil || f.tracing > 0 })
+}
+
+// forgetNames is for a frozen directory that is open nowhere, so that nobody is listing it. It does nothing unless all the names are
+// dormant, since only its listings keep the others up to date. It returns about how many bytes it has freed.
+func (g *gateway) forgetNames(n *node.Node, name node.Name) uint64 {
+	sh := part.Of(n).shards.Look(name)
+	if sh.awake()+len(sh.claimed) > 0 {
+		return 0
+	}
+	d, names := g.files.Get(name).directory, sh.names()
+	for _, child := range names {
+		g.putName(n, hostName{name, child}, Entry{})
+		delete(d.vouched, child)
+	}
+	n.Charge(64 * len(names))
+	d.listed, d.forgotten = false, true
+	return uint64(len(names)) * dormantOverhead
+}
+
+// A retirement finds which of some files of one home are idle. As a request, it ends their inodes, and answers with idleFiles.
+type retirement struct {
+	Files []retiree
+	// Written admits those that have pages.
+	Written bool
+
+	begun   bool
+	turns   []retiree
+	recalls node.Round
+}
+
+// A retiree is a file, and how many of its flushes the gateway had had when it found that the host has them all.
+type retiree struct {
+	Inode   node.Name
+	Flushes uint64
+}
+
+// idleFiles has what their inodes know of each Stat.
+type idleFiles struct{ Stats map[node.Name]foldermsg.Stat }
+
+func (r *retirement) Serve(t *node.Task) (any, error) {
+	if !r.begun {
+		r.recall(t)
+	}
+	if err := r.recalls.Wait(); err != nil {
+		return nil, err
+	}
+	idle := r.settle(t)
+	for _, file := range r.turns {
+		if _, isIdle := idle.Stats[file.Inode]; isIdle {
+			releaseInode{file.Inode}.Deliver(t.Node, t.From)
+		}
+	}
+	return idle, nil
+}
+
+// recall takes the turns of those that may be idle, and their attributes back, which shows who has them open. It waits for no turn.
+func (r *retirement) recall(t *node.Task) {
+	s, held := part.Of(t.Node), map[node.ID][]node.Name{}
+	r.begun = true
+	for _, file := range r.Files {
+		if r.isIdle(t.Node, file) {
+			line := &s.inodes.Get(file.Inode).line
+			_ = line.Lock(t) // nobody has the turn
+			for _, holder := range line.Holders() {
+				held[holder] = append(held[holder], file.Inode)
+			}
+			r.turns = append(r.turns, file)
+		}
+	}
+	for _, holder := range slices.Sorted(maps.Keys(held)) {
+		r.recalls.Ask(t, holder, recallFiles{held[holder]})
+	}
+}
+
+// settle follows the recalls, and ends the turns.
+func (r *retirement) settle(t *node.Task) idleFiles {
+	s, idle := part.Of(t.Node), idleFiles{map[node.Name]foldermsg.Stat{}}
+	for _, file := range r.turns {
+		in := s.inodes.Get(file.Inode)
+		for _, holder := range slices.Clone(in.line.Holders()) {
+			in.line.Remove(holder)
+		}
+		if in.directory != nil {
+			(&pollShard{Dir: file.Inode}).poll(t.Node).Install(t.Node)
+		}
+		if s.endTurn(t, file.Inode, in); r.isIdle(t.Node, file) {
+			idle.Stats[file.Inode] = in.hostStat()
+		}
+	}
+	return idle
+}
+
+// isIdle reports whether a file is not in use, and its inode has nothing that the host lacks. Grants may hide an open.
+func (r *retirement) isIdle(n *node.Node, file retiree) bool {
+	in := part.Of(n).inodes.Look(file.Inode)
+	if in == nil || in.isOpen() || in.line.Busy() || in.ownershipBusy() || in.live.fetching > 0 || in.live.pause != nil || in.hasPrinters() {
+		return false
+	}
+	hasOwnXattr := in.Extended && slices.ContainsFunc(in.xattrs.list, func(x Xattr) bool { return !isUserXattr(x) })
+	if hasOwnXattr || in.live.filler != 0 || in.UID != cred.NoID || in.GID != cred.NoID || in.Mode&abi.S_IFMT == abi.S_IFSOCK && !in.live.listed || in.Endpoint != (node.Name{}) {
+		return false
+	}
+	return (r.Written || in.object == nil) && !in.Storing && !in.live.restless && in.isFlushed(n, file.Inode, file.Flushes)
+}
+
+func (in *inode) hostStat() foldermsg.Stat {
+	stat := foldermsg.Stat{
+		Mode: in.Mode, Links: in.Links, Size: in.Size, Atime: in.Atime, Mtime: in.Mtime, Ctime: in.Ctime, Denied: in.Denied, Foreign: in.Foreign, ReadOnly: in.ReadOnly,
+		Xattrs: in.userXattrs(), Content: in.Content, Holes: in.Holes, Far: in.Far, Device: in.HostDevice, Rdev: in.Device,
+	}
+	if in.object == nil {
+		stat.Gaps = in.live.gaps
+	}
 	if in.Packed {
-		content, pack = in.live.content, foldermsg.Pack{Name: in.Content, Page: in.PackPage, Size: uint32(in.Size)}
+		stat.Content, stat.Pack = in.live.content, foldermsg.Pack{Name: in.Content, Page: in.PackPage, Size: uint32(in.Size)}
 	}
-	return foldermsg.Stat{
-		ID: file.seen.ID, Version: file.seen.Version, Mode: in.Mode, Links: in.Links, Size: in.Size, Atime: in.Atime, Mtime: in.Mtime, Ctime: in.Ctime,
-		Denied: in.Denied, Foreign: in.Foreign, ReadOnly: in.ReadOnly, Target: file.target, Xattrs: in.userXattrs(), Content: content, Pack: pack,
-		Holes: in.Holes, Gaps: in.live.gaps, Far: in.Far, Shift: file.shift, Traits: traits, Device: in.HostDevice, Rdev: in.Device,
-	}
+	return stat
 }
 
 type recallFiles struct{ Inodes []node.Name }
@@ -259,150 +394,4 @@ func (r recallFiles) Serve(t *node.Task) (any, error) {
 		part.Of(t.Node).dropAttributes(t.Node, name)
 	}
 	return nil, nil
-}
-
-// dropWrittenPages gives back the memory of the files that jobs have written. The next job that reads one fetches it.
-func (g *gateway) dropWrittenPages(n *node.Node, f *folder) {
-	drop := new(pageDrop)
-	for _, name := range f.written {
-		if file := g.files.Get(name); file != nil {
-			file.written = false
-			if g.sharer(name, f) == nil && file.seen.Version != (foldermsg.Version{}) {
-				drop.files = append(drop.files, dropPages{name, file.flushes})
-			}
-		}
-	}
-	if f.written, drop.volume = nil, f.volume(); drop.files != nil {
-		g.post(n, drop)
-	}
-}
-
-// A pageDrop is served from the inbox: see setUnfetched.
-type pageDrop struct {
-	volume Volume
-	files  []dropPages
-
-	round node.Round
-}
-
-func (r *pageDrop) Serve(t *node.Task) (any, error) {
-	for _, e := range r.files {
-		r.round.Ask(t, e.Inode.Home, &update{File: Ref{r.volume, e.Inode}, Edit: e})
-	}
-	r.files = nil
-	return nil, r.round.Wait()
-}
-
-// sharer returns a folder other than f that has a file, or nil.
-func (g *gateway) sharer(name node.Name, f *folder) *folder {
-	for _, other := range g.folders {
-		if other != f && g.isBeneath(name, other.top) {
-			return other
-		}
-	}
-	return nil
-}
-
-// dropPages is the Edit for one such file. It does nothing if that has been changed since the host had all of it.
-type dropPages struct {
-	Inode   node.Name
-	Flushes uint64
-}
-
-func (e dropPages) apply(t *node.Task, in *inode) (any, error) {
-	if in.isFlushed(t.Node, e.Inode, e.Flushes) && in.object != nil && !in.isOpen() {
-		in.dropObject()
-		in.setUnfetched(t.Node, e.Inode, in.Size > 0)
-	}
-	return nil, nil
-}
-
-// forgetFolder drops all that was cached only for a folder that is no more.
-func (g *gateway) forgetFolder(n *node.Node, f *folder) {
-	for _, key := range f.packed {
-		if p := g.packed.Get(key); p != nil && slices.Contains(p.folders, f.number) {
-			if p.folders = slices.DeleteFunc(p.folders, func(number uint32) bool { return number == f.number }); len(p.folders) == 0 {
-				g.packed.Delete(key)
-			}
-		}
-	}
-	for _, name := range f.directories {
-		if dir := g.files.Get(name); dir != nil {
-			dir.directory.checks = slices.DeleteFunc(dir.directory.checks, func(c listedFor) bool { return c.Folder == f.number })
-			delete(dir.directory.wholeAt, f.number)
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(f.writers)) {
-		n.Post(id, &flushFolder{Folder: f.volume().folder(), Last: true})
-	}
-	g.dropTrees(n, f.top)
-	g.dropOrphans(n)
-	if len(g.folders) == 0 {
-		g.cache = cacheQueue{}
-	}
-}
-
-// dropOrphans forgets the orphans, but for those in which a job of any folder has something open. A tracer may be about to find those.
-func (g *gateway) dropOrphans(n *node.Node) {
-	if len(g.orphans) == 0 {
-		return
-	}
-	used := map[node.Name]bool{}
-	for _, f := range g.folders {
-		if f.mounts == 0 {
-			continue
-		}
-		for _, file := range slices.SortedFunc(maps.Keys(f.held), compareInodes) {
-			g.eachAbove(file, func(name node.Name, _ *hostFile) { used[name] = true })
-		}
-	}
-	var kept, unused []node.Name
-	for _, name := range g.orphans {
-		if used[name] {
-			kept = append(kept, name)
-		} else {
-			unused = append(unused, name)
-		}
-	}
-	g.orphans = kept
-	g.dropTrees(n, unused...)
-}
-
-// dropTrees forgets those of some directories that are in no folder, with all that is beneath them.
-func (g *gateway) dropTrees(n *node.Node, dirs ...node.Name) {
-	for len(dirs) > 0 {
-		name := dirs[len(dirs)-1]
-		dirs = dirs[:len(dirs)-1]
-		if !g.isDirectory(name) || len(g.files.Look(name).names) > 0 || g.sharer(name, nil) != nil {
-			continue
-		}
-		sh := part.Of(n).shards.Get(name)
-		for _, child := range sh.names() {
-			if e := sh.entry(child); !g.putName(n, hostName{name, child}, Entry{}) {
-				continue
-			} else if e.isDir() {
-				dirs = append(dirs, e.Inode)
-			} else {
-				g.releaseUnlessOpen(n, e.Inode)
-			}
-		}
-		remove := &removeShard{Dir: sh.dir}
-		remove.end(n)
-		n.Post(n.ID, remove)
-		if dir := g.files.Look(name); dir.directory.evicted {
-			g.packed.Delete(dir.key())
-		}
-		g.release(n, name)
-	}
-}
-
-// releaseUnlessOpen is for a file whose last name the chip has forgotten. It may have left another folder, where a job still has it open.
-func (g *gateway) releaseUnlessOpen(n *node.Node, name node.Name) {
-	for _, f := range g.folders {
-		if file := g.files.Look(name); f.mounts > 0 && f.held[name] > 0 && !file.released {
-			n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: setLinks{Links: file.links, Nameless: true}})
-			return
-		}
-	}
-	g.release(n, name)
 }

@@ -3,9 +3,11 @@ package fs
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
@@ -19,7 +21,7 @@ func TestALargeDirectoryDoesNotEvictItself(t *testing.T) {
 			c.rest()
 			c.write(2, fmt.Sprint("/a/", i), abi.O_TRUNC, "new")
 			c.rest()
-			if gatewayPart.Of(c.Nodes[v.Anchor]).files.Look(v.root().Inode).directory.evicted {
+			if part.Of(c.Nodes[v.Anchor]).dormant > 0 {
 				t.Fatalf("the only directory is evicted, with %d files", i+1)
 			}
 		}
@@ -48,5 +50,83 @@ func TestAnAttributeThatOnlyTheChipHasOutlastsEviction(t *testing.T) {
 			t.Errorf("the file has %v (%v)", list, err)
 		}
 		c.end()
+	})
+}
+
+// shed has the gateway give up all that it can, and returns how many records it has left.
+func (c *liveChip) shed() int {
+	c.sync(Durable)
+	c.rest()
+	c.sweep()
+	c.rest()
+	return gatewayPart.Of(c.Nodes[testGateway]).files.Len()
+}
+
+func TestOnlyWhatIsInUseOutlastsASweep(t *testing.T) {
+	eachSeed(t, 10, func(t *testing.T, random *rand.Rand) {
+		c := newLiveChip(t, random, "old", "old/deep", "new")
+		c.host.write("old/deep/f", "the host's")
+		c.host.put("old/link", c.host.find("old/deep/f"))
+		s := c.serve(".")
+		first := c.mount(s, "/a", false)
+		c.write(2, "/a/new/made", 0, "the job's")
+		open := c.must(0, c.path("/a/new/open").opening(abi.O_CREAT|abi.O_WRONLY)).(caps.Ticket)
+		c.dump(0, "/a/old")
+		if left := c.shed(); left != 5 {
+			t.Errorf("%d files are left, want the open one and the 4 directories that the job may know", left)
+		}
+		c.must(0, using(open, &caps.Write{Bytes: []byte("later")}))
+		open.Drop(c.Nodes[0])
+		c.sync(Final)
+
+		c.mounts = nil
+		c.mount(s, "/b", false)
+		UnmountFolder(c.Nodes[0], first)
+		if left := c.shed(); left != 1 {
+			t.Errorf("%d files are left, though the only job has looked up none", left)
+		}
+		c.host.write("old/link", "again")
+		c.check()
+		if got, want := c.dump(2, "/b"), c.host.root.dump(); !slices.Equal(got, want) {
+			t.Errorf("the next job has\n%q, and the host\n%q", got, want)
+		}
+		c.wantOnHost("new/open", "later")
+		c.end()
+	})
+}
+
+// No server tells of what the chip itself has done.
+func TestADormantLinkShowsWhatWasWrittenByAnother(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+		c.host.put("sub/link", c.host.find("f"))
+		dir := c.must(2, c.path("/a/sub").opening(abi.O_RDONLY)).(caps.Ticket) // so its names are not forgotten
+		c.wantText(2, "/a/sub/link", "old")
+		c.shed()
+		c.write(0, "/a/f", abi.O_TRUNC, "written")
+		c.shed()
+		c.wantText(2, "/a/sub/link", "written")
+		dir.Drop(c.Nodes[2])
+	})
+}
+
+func TestAListingOutlastsSweeps(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+		c.limitSmallDirectories(4)
+		want := numbered("%d", 20)
+		for _, name := range want {
+			c.host.write("sub/"+name, name)
+		}
+		dir := c.must(2, c.path("/a/sub").opening(abi.O_RDONLY)).(caps.Ticket)
+		var got []string
+		for names := []string{""}; len(names) > 0; got = append(got, names...) {
+			if names = namesIn(c.must(2, using(dir, &List{Size: 100})).([]byte)); len(got) > 2 && len(names) > 0 {
+				c.must(0, c.path("/a/sub/"+names[0]).removing(false))
+			}
+			c.shed()
+		}
+		if slices.Sort(got); !slices.Equal(got[2:], slices.Sorted(slices.Values(want))) {
+			t.Errorf("the listing has %q", got)
+		}
+		dir.Drop(c.Nodes[2])
 	})
 }

@@ -381,6 +381,9 @@ func (r *tracer) step(t *node.Task, g *gateway) error {
 	}
 	for r.lister.done {
 		name, rest, more := strings.Cut(r.rest, "/")
+		if g.isDirectory(r.lister.dir) {
+			g.wake(n, f, hostName{r.lister.dir, name})
+		}
 		if !more || !g.isDirectory(r.lister.dir) || !part.Of(n).shards.Look(r.lister.dir).entry(name).isDir() {
 			return nil
 		}

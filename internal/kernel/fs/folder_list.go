@@ -20,8 +20,8 @@ import (
 func init() { codec.Register((*lister)(nil)) }
 
 type hostDirectory struct {
-	// listed says that its shard has all its names. evicted says that it had, and that the rest are packed.
-	listed, evicted bool
+	// listed says that its shard has all its names. forgotten says that it had, and has none any more.
+	listed, forgotten bool
 	// frozen says that its grants are being recalled, so that names can change with no claim.
 	frozen bool
 	// unreadable says that the host has refused the last listing of all its names.
@@ -29,6 +29,8 @@ type hostDirectory struct {
 	// folds is as in a Listing: see folder_case.go.
 	folds  bool
 	checks checkList
+	// usedUpTo is the last mount that may have looked up any of its names.
+	usedUpTo uint32
 	// vouched has, in a sparse folder, the names that the server reports on, each with the last mount before its last look.
 	// wanted are those that it is to be asked about, in order.
 	vouched map[string]uint32
@@ -107,7 +109,7 @@ func (g *gateway) isKnownTo(f *folder, dir *hostFile) bool {
 }
 
 func (g *gateway) noteListed(f *folder, name node.Name, mount uint32) {
-	if g.files.Get(name).directory.checks.add(listedFor{f.number, mount}) {
+	if g.noteUsed(name, mount); g.files.Get(name).directory.checks.add(listedFor{f.number, mount}) {
 		f.directories = g.appendKnown(f.directories, name)
 	}
 }
@@ -154,7 +156,7 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 	}
 	if l := w.lister; l != nil && l.done && l.dir == dir.Inode {
 		if w.lister = nil; l.err != nil && l.err != errAbsent && l.err != errBusy {
-			return l.err
+			return g.explainNoRoom(g.folder(dir.Volume.Number), &dir, l.err)
 		}
 	}
 	f, file := g.folder(dir.Volume.Number), g.files.Look(dir.Inode)
@@ -174,7 +176,7 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 	}
 	// If the host has yet to make the directory, the chip has all its names.
 	makesDo := dir.Volume.Offline && !f.reachable() || file.seen.ID == foldermsg.FileID{}
-	if makesDo || d.evicted {
+	if makesDo {
 		g.unpack(n, f, dir.Inode)
 	}
 	if makesDo && d.listed {
@@ -201,10 +203,17 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 // awaitNames goes before the first claim of a call, with all the names that it is going to claim. It spells them as the host does.
 func (c *claim) awaitNames(t *node.Task, names ...*place) error {
 	for i := 0; i < len(names) && c.slot == nil; i++ {
-		if err := c.names.stepFor(t, *names[i]); err != nil {
-			return err
-		} else if err := c.names.respell(t, names[i]); err != nil {
-			return err
+		for woke := true; woke; {
+			err := c.names.stepFor(t, *names[i])
+			if err == nil {
+				err = c.names.respell(t, names[i])
+			}
+			if err == nil {
+				woke, err = wakeFor(t, *names[i])
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -248,6 +257,8 @@ type lister struct {
 	bare *foldermsg.Listing
 	// next asks about what it has left in doubt.
 	next *lister
+	// needs is the room for an answer that has had none.
+	needs uint64
 
 	question *question
 	race     race
@@ -302,11 +313,24 @@ const mostTries = 8
 func (l *lister) step(t *node.Task, g *gateway) error {
 	for {
 		if l.question == nil {
+			if l.needs > 0 {
+				if err := g.awaitRoom(t, l.needs); err != nil {
+					return err
+				}
+			}
 			if err := l.ask(t, g); err != nil || l.question == nil {
 				return err
 			}
+			g.reserve(t.Node, l.question, l.needs)
 		}
 		err, dir := l.question.wait(t), g.files.Look(l.dir)
+		if err != node.ErrWait {
+			g.unreserve(l.question)
+		}
+		if lacks := l.question.lacks; err == abi.ENOMEM && lacks > 0 {
+			l.question, l.needs, l.all = nil, lacks+lacks/16, true // it may be growing
+			continue
+		}
 		if err != abi.ESTALE || dir == nil || l.race.isLost(g, dir.parent()) {
 			return err
 		}

@@ -54,6 +54,7 @@ type listingMerge struct {
 
 	dir            node.Name
 	begun, applied bool
+	wereAwake      int // of the directory's names, when it began
 	freeze         freeze
 	displaced      []node.Name // the retained files that may lose their paths
 	refreshes      node.Round
@@ -101,7 +102,7 @@ func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 		if m.listing.Errno != 0 && m.question != nil || !m.findDirectory(t.Node, g, f) {
 			return nil
 		}
-		m.begun = true
+		m.begun, m.wereAwake = true, part.Of(t.Node).shards.Look(m.dir).awake()
 		if m.applied = m.listing.Errno != 0; m.applied {
 			m.freeze.add(t, m.dir)
 			g.files.Get(m.dir).directory.distrust(f.number)
@@ -171,7 +172,7 @@ func (m *listingMerge) findDirectory(n *node.Node, g *gateway, f *folder) bool {
 		m.dir = known.name
 	}
 	if g.isDirectory(m.dir) {
-		if d := g.files.Look(m.dir).directory; m.question != nil || d.listed || d.evicted || d.unreadable || f.name.Sparse {
+		if d := g.files.Look(m.dir).directory; m.question != nil || d.listed || d.unreadable || f.name.Sparse {
 			g.unpack(n, f, m.dir)
 			return true
 		}
@@ -192,24 +193,38 @@ type difference struct {
 func (m *listingMerge) differences(n *node.Node, g *gateway, f *folder) (list []difference) {
 	sh, l := part.Of(n).shards.Look(m.dir), m.listing
 	n.Charge(64 * (len(l.Entries) + len(l.Gone)))
-	named := make(map[string]bool, len(l.Entries))
-	for i := range l.Entries {
-		e := &l.Entries[i]
-		named[e.Name] = true
-		if had := sh.entry(e.Name); isEntryName(e.Name) && !g.hidesDraft(e.Name) && (!had.exists() || had.Inode != g.recogniseAt(f, had, &e.Stat) || had.Traits != e.Stat.Traits) {
-			list = append(list, difference{e.Name, &e.Stat})
-		}
-	}
 	gone := l.Gone
 	if l.Whole {
 		gone = sh.names()
 	}
+	if len(gone) > 0 {
+		named := make(map[string]bool, len(l.Entries))
+		for i := range l.Entries {
+			named[l.Entries[i].Name] = true
+		}
+		gone = slices.DeleteFunc(slices.Clone(gone), func(name string) bool { return named[name] || !isEntryName(name) })
+	}
+	m.wakeMentioned(n, g, f, gone)
+	for i := range l.Entries {
+		if e := &l.Entries[i]; isEntryName(e.Name) && !g.hidesDraft(e.Name) && !g.agrees(f, sh, e) {
+			list = append(list, difference{e.Name, &e.Stat})
+		}
+	}
 	for _, name := range gone {
-		if !named[name] && isEntryName(name) && sh.entry(name).exists() {
+		if sh.entry(name).exists() {
 			list = append(list, difference{name: name})
 		}
 	}
 	return list
+}
+
+// agrees reports whether a name stands for the same file on the chip as in a listing, with the same Traits.
+func (g *gateway) agrees(f *folder, sh *shard, e *foldermsg.Entry) bool {
+	if d := sh.dormantAt(e.Name); d != nil {
+		return d.isOf(&e.Stat)
+	}
+	had := sh.entry(e.Name)
+	return had.exists() && had.Inode == g.recogniseAt(f, had, &e.Stat) && had.Traits == e.Stat.Traits
 }
 
 func isEntryName(name string) bool {
@@ -253,25 +268,26 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 	g.clock++
 	m.resolveDoubts(d)
 	g.files.Get(m.dir).resumeStories(l)
-	isNews, added := d.news.admits(f.number, m.asked()), 0
+	isNews, sh := d.news.admits(f.number, m.asked()), part.Of(n).shards.Look(m.dir)
 	differences := m.differences(n, g, f)
+	wakes := isSmall(n, sh.present+len(differences)) && g.hasRoom(n, uint64(len(differences))*inodeOverhead)
 	for _, diff := range differences {
 		at := hostName{m.dir, diff.name}
 		if pending, is := d.pending[diff.name]; is {
 			d.pending[diff.name] = pendingName{pending.change, true}
-		} else if !isNews || !g.isFree(n, at) || !m.change(n, g, f, at, diff.stat) {
+		} else if !isNews || !g.isFree(n, at) || !m.change(n, g, f, at, diff.stat, wakes) {
 			g.doubt(n, f, at)
 			g.files.Get(m.dir).keepStory(n, diff.name, l.Stories[diff.name])
 		} else {
-			added += count(diff.stat != nil)
 			d.news.note(f.number, g.clock)
 		}
 	}
-	d.listed = d.listed || l.Whole
-	sh := part.Of(n).shards.Look(m.dir)
+	d.listed, d.forgotten = d.listed || l.Whole, d.forgotten && !l.Whole
 	for i := range l.Entries {
 		e := &l.Entries[i]
-		if had := sh.entry(e.Name); had.exists() && had.Inode == g.recogniseAt(f, had, &e.Stat) {
+		if had := sh.entry(e.Name); had.isDormant() {
+			g.revise(n, f, hostName{m.dir, e.Name}, &e.Stat, m.asked())
+		} else if had.exists() && had.Inode == g.recogniseAt(f, had, &e.Stat) {
 			g.takeStory(n, had.Inode, &e.Stat, l.Stories[e.Name])
 			g.refresh(t, &m.refreshes, f, had.Inode, &e.Stat, m.asked())
 		}
@@ -280,7 +296,7 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 		g.refresh(t, &m.refreshes, f, m.dir, &l.Stat, m.asked())
 	}
 	g.noteListed(f, m.dir, 0)
-	g.noteCached(n, m.dir, added)
+	g.noteCached(n, m.dir, everyPosition, sh.awake()-m.wereAwake)
 }
 
 // resolveDoubts drops those that the question was about, unless they have been raised anew since.
@@ -307,12 +323,18 @@ func (g *gateway) isFree(n *node.Node, at hostName) bool {
 }
 
 // change makes a name stand for what it does on the host, and reports whether that could be decided.
-func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, stat *foldermsg.Stat) bool {
+// A file that is new to the chip is dormant, unless wakes is set or watchers may be told of it.
+func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, stat *foldermsg.Stat, wakes bool) bool {
 	var now Entry
 	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
 	if stat != nil {
 		name := g.recogniseAt(f, old, stat)
 		switch {
+		case name == node.Name{} && !wakes && !g.isTold(n, at, old):
+			file := &dormantFile{stat: *stat}
+			file.news.note(f.number, g.clock)
+			m.takeAway(n, g, f, at, old, g.putDormant(n, at, file))
+			return true
 		case name == node.Name{}:
 			name = g.addFile(n, f, stat)
 		case name == old.Inode:
@@ -331,19 +353,23 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 		}
 		now = g.files.Look(name).entryWith(name, stat)
 	}
-	story := m.listing.Stories[at.Name]
-	m.noteTransition(n, g, at, old, now, story)
-	if g.putName(n, at, now) {
-		g.disown(n, f, old.Inode, story&foldermsg.MovedOut != 0)
-	} else if g.hasLeft(old.Inode) { // its other names are in directories that have left
-		g.traceHeld(n, old.Inode)
-	}
+	m.noteTransition(n, g, at, old, now, m.listing.Stories[at.Name])
+	m.takeAway(n, g, f, at, old, g.putName(n, at, now))
 	if now.isDir() && g.files.Look(now.Inode).directory.lostAt != 0 {
 		for _, dir := range g.watchedBeneath(n, now.Inode) { // the server may have lost sight of them on the way
 			g.list(n, f, dir, true).again = true
 		}
 	}
 	return true
+}
+
+// takeAway follows the change of a name that had an entry, whose file may be nameless now.
+func (m *listingMerge) takeAway(n *node.Node, g *gateway, f *folder, at hostName, old Entry, nameless bool) {
+	if nameless {
+		g.disown(n, f, old.Inode, m.listing.Stories[at.Name]&foldermsg.MovedOut != 0)
+	} else if g.hasLeft(old.Inode) { // its other names are in directories that have left
+		g.traceHeld(n, old.Inode)
+	}
 }
 
 // detachFrom reports whether a directory is no longer beneath another, which the host has beneath it. Some name between the two is
@@ -391,7 +417,9 @@ func (g *gateway) putName(n *node.Node, at hostName, e Entry) (nameless bool) {
 		nameless = g.dropName(sl.entry.Inode, at)
 	}
 	sh.put(n, sl, e)
-	sh.tidy(sl)
+	if sh.tidy(sl); e.isDormant() {
+		return nameless
+	}
 	g.addName(e.Inode, at)
 	if e.Traits&foldermsg.OnReadOnly != 0 {
 		file := g.files.Get(e.Inode)

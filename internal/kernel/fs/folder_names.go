@@ -300,7 +300,7 @@ func (c *nameChange) unlink(t *node.Task, g *gateway, name node.Name, at hostNam
 		return
 	}
 	if file.links -= min(1, file.links); file.directory != nil {
-		g.packed.Delete(file.key())
+		g.dropPacked(file.key())
 	}
 	nameless := g.dropName(name, at)
 	file.sharing.removal = changeRef{c.volume.Number, c.number}

@@ -11,6 +11,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 )
@@ -105,6 +106,22 @@ func newOverlappingChip(t *testing.T, random *rand.Rand) *liveChip {
 	return c
 }
 
+// withAnyMemory runs a test on an overlapping chip, and then on one whose gateway has little memory and must give it back all the time.
+func withAnyMemory(t *testing.T, seeds int, test func(*testing.T, *rand.Rand, *liveChip)) {
+	eachSeed(t, seeds, func(t *testing.T, random *rand.Rand) { test(t, random, newOverlappingChip(t, random)) })
+	t.Run("short", func(t *testing.T) {
+		eachSeed(t, seeds, func(t *testing.T, random *rand.Rand) {
+			c := newOverlappingChip(t, random)
+			c.limitSmallDirectories(1 + random.IntN(4))
+			for _, s := range c.servers { // a file that has been evicted counts as the host's, which may have it open
+				s.users = foldermsg.NoUsers
+			}
+			c.sweeps = 5 << random.IntN(5)
+			test(t, random, c)
+		})
+	})
+}
+
 // killNowAndThen replaces servers between messages. They also tell of changes whenever they like.
 func (c *liveChip) killNowAndThen(oneIn int) {
 	c.fault = func() {
@@ -128,8 +145,7 @@ func (c *liveChip) wantAsOnHost() {
 
 // Calls that do not race give in a live folder what they give in /job, which is held against Linux elsewhere.
 func TestALiveFolderActsAsAnyOther(t *testing.T) {
-	eachSeed(t, 50, func(t *testing.T, random *rand.Rand) {
-		c := newOverlappingChip(t, random)
+	withAnyMemory(t, 50, func(t *testing.T, random *rand.Rand, c *liveChip) {
 		c.must(0, c.path("sub").mkdir())
 		c.killNowAndThen(300)
 		c.restartsOthers = random.IntN(4) == 0
@@ -185,8 +201,7 @@ func (c *liveChip) raceCalls(count int, between func()) {
 }
 
 func TestRacingJobsNeverConflict(t *testing.T) {
-	eachSeed(t, 50, func(t *testing.T, random *rand.Rand) {
-		c := newOverlappingChip(t, random)
+	withAnyMemory(t, 50, func(t *testing.T, random *rand.Rand, c *liveChip) {
 		c.killNowAndThen(300)
 		c.raceCalls(400, func() {})
 		if problems := c.sync(Final).Problems; problems != nil {
@@ -198,8 +213,7 @@ func TestRacingJobsNeverConflict(t *testing.T) {
 }
 
 func TestTheChipEndsAsTheHostAfterARace(t *testing.T) {
-	eachSeed(t, 50, func(t *testing.T, random *rand.Rand) {
-		c := newOverlappingChip(t, random)
+	withAnyMemory(t, 50, func(t *testing.T, random *rand.Rand, c *liveChip) {
 		c.killNowAndThen(1000)
 		c.raceCalls(400, func() { c.changeOnHost() })
 		c.fault = nil // with no server, a job may rightly be shown what is out of date

@@ -11,6 +11,7 @@ import (
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 	"rookery/internal/storage/image"
 )
 
@@ -217,6 +218,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 	in.live.neverFetched = in.Unfetched
 	s.inodes.Set(name, in)
 	s.cached++
+	vm.Of(n).AddOverhead(inodeOverhead)
 	return name
 }
 

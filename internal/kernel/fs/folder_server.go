@@ -97,6 +97,7 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 // post adds to the inbox.
 func (g *gateway) post(n *node.Node, r node.Request) {
 	if g.inbox = append(g.inbox, r); len(g.inbox) == 1 {
+		g.inboxMovedAt = n.Now()
 		n.Spawn(readInbox{})
 	}
 }
@@ -109,7 +110,7 @@ func (readInbox) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	g.changed.WakeAll()
-	g.inbox[0] = nil
+	g.inbox[0], g.inboxMovedAt = nil, t.Node.Now()
 	if g.inbox = g.inbox[1:]; len(g.inbox) == 0 {
 		return nil, nil
 	}
@@ -184,6 +185,8 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		g.changed.WakeAll()
 	case foldermsg.Listing:
 		if r.merge == nil {
+			m = g.admit(n, f, m)
+			r.message = m
 			whole := f.assemble(m)
 			if whole == nil {
 				return nil
@@ -369,6 +372,8 @@ type question struct {
 	after     uint64
 	lastMount uint32
 	askedAt   int64
+	// reserved is the room that is kept for its answer, and lacks what one has needed that had none.
+	reserved, lacks uint64
 
 	sent, done bool
 	answer     any

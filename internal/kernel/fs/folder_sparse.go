@@ -34,7 +34,7 @@ func (g *gateway) vouchedUpTo(n *node.Node, dir *Ref, name string) uint32 {
 	}
 	d := file.directory
 	upTo := d.vouched[name]
-	if _, inDoubt := d.doubts[name]; upTo == 0 || inDoubt || d.frozen || d.evicted {
+	if _, inDoubt := d.doubts[name]; upTo == 0 || inDoubt || d.frozen {
 		return 0
 	}
 	e := part.Of(n).shards.Look(dir.Inode).entry(name)
@@ -91,7 +91,7 @@ func (g *gateway) askEarly(n *node.Node, f *folder, path string) {
 			return
 		}
 		switch d := g.files.Look(dir).directory; {
-		case d.vouched == nil || d.frozen || d.evicted || g.packed.Look(g.files.Look(dir).key()) != nil:
+		case d.vouched == nil || d.frozen || g.packed.Look(g.files.Look(dir).key()) != nil:
 			return
 		case d.vouched[name] == 0:
 			g.files.Get(dir).directory.want(name)
@@ -160,6 +160,13 @@ func (g *gateway) vouchChecked(f *folder, q *question) {
 	}
 }
 
+// directoriesToRelist leaves out those of which the chip has kept nothing.
+func (g *gateway) directoriesToRelist(n *node.Node, f *folder) []node.Name {
+	return slices.DeleteFunc(slices.Clone(f.directories), func(name node.Name) bool {
+		return !f.name.Sparse && g.isDirectory(name) && g.files.Look(name).directory.forgotten && part.Of(n).shards.Look(name).present == 0
+	})
+}
+
 // relister asks a new server about all that the chip knows of a directory.
 func (g *gateway) relister(f *folder, name node.Name) *lister {
 	l := &lister{folder: f, dir: name, all: true}
@@ -167,7 +174,7 @@ func (g *gateway) relister(f *folder, name node.Name) *lister {
 		return l
 	}
 	d := g.files.Get(name).directory
-	if l.all = d.listed || d.evicted; !l.all {
+	if l.all = d.listed; !l.all {
 		for _, name := range slices.Sorted(maps.Keys(d.vouched)) {
 			d.want(name)
 		}

@@ -80,7 +80,6 @@ func (r *lookupName) peek(t *node.Task) (any, error) {
 	} else if sh.phase == removed || r.Name == ".." && (isOrphan(n, r.Dir) || leadsOut(n, r.Dir)) {
 		return nil, abi.ENOENT
 	}
-	gatewayPart.Of(n).unpackIfEvicted(n, r.Dir)
 	answer := &grantNames{Dir: r.Dir.Inode}
 	if sl := sh.slots.byName.Look(r.Name); sl != nil {
 		answer.Entry = sl.entry

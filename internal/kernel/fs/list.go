@@ -127,6 +127,9 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 	for sl := range sh.slots.added.after(r.After) {
 		if !p.add(sl.position, sl.name, sl.entry) {
 			break
+		} else if d := sl.dormant; d != nil {
+			g := gatewayPart.Of(n)
+			p.Names[len(p.Names)-1].Number = g.numberFor(g.folder(r.Dir.Volume.Number), d.stat.ID, d.stat.Device)
 		}
 	}
 	if r.Dir.Volume.Kind == Live {

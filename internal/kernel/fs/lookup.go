@@ -140,7 +140,7 @@ func (sh *shard) worthGranting(n *node.Node, c *class) bool {
 		largest = largestHostClass
 	}
 	return c.changing == 0 && n.Now()-c.changed >= calmClass &&
-		c.size <= largest && (c.size == 0 || sh.slots.byName.Len() <= largestScan)
+		c.size <= largest && (c.size == 0 || sh.slots.byName.Len() <= largestScan && sh.dormant == 0)
 }
 
 func (sh *shard) differencesIn(n *node.Node, class uint8) map[string]Entry {

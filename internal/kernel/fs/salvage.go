@@ -24,8 +24,12 @@ func (r Remains) List(dir Node) (names []string, files []Node, whole bool) {
 	}
 	if anchor == nil {
 		return nil, nil, false
-	} else if dir.Volume.Kind == Live {
-		gatewayPart.Of(anchor).unpackIfEvicted(anchor, dir.Ref)
+	} else if sh := part.Of(anchor).shards.Look(dir.Inode); sh != nil && sh.dormant > 0 {
+		for _, name := range sh.names() {
+			if wakeIn(anchor, dir.Ref, name) != nil {
+				return nil, nil, false
+			}
+		}
 	}
 	if whole = !r.lacksIndex(dir); whole && dir.inBase() {
 		tree := part.Of(anchor).tree(anchor, dir.Volume)

@@ -73,10 +73,24 @@ func (q *sequence) after(position uint64) iter.Seq[*slot] { return q.next(positi
 
 func (q *sequence) all() iter.Seq[*slot] { return q.after(0) }
 
-// block yields what is left of the block that a slot is in, if each has had so many names, in the order in which they were added.
-func (q *sequence) block(sl *slot, names int) iter.Seq[*slot] {
+// A positionRange has the positions that are above after, and at most last.
+type positionRange struct{ after, last uint64 }
+
+var everyPosition = positionRange{0, math.MaxUint64}
+
+func (r positionRange) isEmpty() bool { return r.after >= r.last }
+
+func (q *sequence) within(r positionRange) iter.Seq[*slot] {
+	return q.between(r.after, r.last, math.MaxInt)
+}
+
+// blockOf is the block that a slot is in, if each has had so many names, in the order in which they were added.
+func blockOf(sl *slot, names int) positionRange {
 	const first = firstAdded + maxShards
 	span := uint64(names) * maxShards
 	start := sl.position - (sl.position-first)%span
-	return q.between(start-1, start+span-1, names)
+	return positionRange{start - 1, start + span - 1}
 }
+
+// block yields what is left of that.
+func (q *sequence) block(sl *slot, names int) iter.Seq[*slot] { return q.within(blockOf(sl, names)) }

@@ -21,6 +21,7 @@ type shard struct {
 	slots   slotTable
 	last    uint64  // the greatest position given out
 	present int     // names that exist, the base's included
+	dormant int     // among those: see folder_dormant.go
 	weight  int     // of shadows and added
 	claimed []*slot // by any task
 
@@ -62,7 +63,8 @@ const (
 type slot struct {
 	name     string
 	entry    Entry
-	position uint64 // in added, if it is there
+	dormant  *dormantFile // nil unless its entry is
+	position uint64       // in added, if it is there
 	line     coherence.Line
 	claims   int32
 	order    int32 // in shadows
@@ -188,11 +190,17 @@ func (sh *shard) put(n *node.Node, sl *slot, e Entry) {
 	if sl.name != ".." {
 		sh.present += count(e.exists()) - count(sl.entry.exists())
 	}
-	sl.entry = e
+	if more := count(e.isDormant()) - count(sl.entry.isDormant()); more != 0 {
+		sh.dormant += more
+		part.Of(n).dormant += more
+	}
+	sl.entry, sl.dormant = e, nil
 }
 
+func (sh *shard) awake() int { return sh.present - sh.dormant }
+
 // weight is the room that an entry takes with its name, in units of somewhat less than 2 KiB.
-func (e Entry) weight() int { return count(e.exists()) + len(e.Target)/1024 }
+func (e Entry) weight() int { return count(e.exists() && !e.isDormant()) + len(e.Target)/1024 }
 
 // weightOnDisk is about the most that such a unit takes of a checkpoint.
 const weightOnDisk = 1 << 10

@@ -30,6 +30,8 @@ type state struct {
 	longWrites map[node.Name]*longWrite
 	// names is the weight of the shards here, but for live folders', whose hosts bound them. cached counts the inodes that came from hosts.
 	names, cached int
+	// dormant adds up those of the shards.
+	dormant int
 
 	// What is granted to this kernel. It may be forgotten at any time, without a word to the home.
 	views        map[node.Name]*view // by directory

@@ -63,5 +63,5 @@ func (s *state) furtherNames() int { return max(0, s.names-(s.inodes.Len()-s.cac
 // Overhead is about what the files that are homed here take, beside their pages, and the chip's watches, and the changes that are kept for hosts.
 func Overhead(n *node.Node) uint64 {
 	s := part.Of(n)
-	return uint64(s.inodes.Len()*inodeOverhead + s.furtherNames()*nameOverhead + watchPart.Of(n).kept*watchCost + journalBytes(n) + nameHistoryPart.Of(n).trailBytes)
+	return uint64(s.inodes.Len()*inodeOverhead + s.furtherNames()*nameOverhead + watchPart.Of(n).kept*watchCost + journalBytes(n) + cacheOverhead(n) + nameHistoryPart.Of(n).trailBytes)
 }

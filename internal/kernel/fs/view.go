@@ -49,7 +49,7 @@ func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 		switch sl := sh.slots.byName.Look(name); {
 		case dir.Volume.Kind == Live && name != ".." && (!isUsable(n, &dir, name) || isRestless(n, &dir) || (sl == nil || !sl.entry.exists()) && foldsCase(n, &dir)),
 			dir.Volume.Kind == Live && name == ".." && (isOrphan(n, dir) || leadsOut(n, dir)),
-			sh.phase != inUse || sl != nil && sl.line.Busy() || sh.lentWith(n, name) != nil:
+			sh.phase != inUse || sl != nil && (sl.line.Busy() || sl.dormant != nil) || sh.lentWith(n, name) != nil:
 			return Entry{}, unknown
 		case sl == nil || sl.inBase && !sl.shadow:
 			return Entry{}, asInBase

@@ -206,6 +206,17 @@ static void linker(long mib) {
     }
 }
 
+/* A sleeper holds most of the chip. Whoever wants the rest for files is refused, and the sleeper lives. */
+static void sleeper(long mib) {
+    int ready[2];
+    char byte;
+    OK(pipe(ready));
+    pid_t holder = CHILD(1, fill(mib); OK(write(ready[1], "", 1)); pause());
+    OK(read(ready[0], &byte, 1));
+    on_cpu(0), CHECK(write_files(LONG_MAX) > 0);
+    kill(holder, SIGTERM), DIES(holder, SIGTERM);
+}
+
 /* One CPU can have so much for empty files, and names count too. */
 static void many_files(long mib) {
     on_cpu(0), OK(mkdir(inode_name(-1), 0700));
@@ -560,7 +571,7 @@ int main(int argc, char **argv) {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
-        W(linker), W(many_files), W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse), W(tracees), W(unowned),
+        W(linker), W(sleeper), W(many_files), W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse), W(tracees), W(unowned),
         W(move_in), W(steady), W(newcomers), W(grow_meanwhile), W(draw_in), W(draw_back), W(sent_in), W(move_to_copies), W(grow_on_less), W(grow_afterwards),
     };
     find_cpus();

@@ -134,7 +134,7 @@ func (m *Memory) AwaitRoom(t *node.Task, bytes uint64) error {
 // AwaitMemory is AwaitRoom for what a full disk must not stop.
 func (m *Memory) AwaitMemory(t *node.Task, bytes uint64) error {
 	switch a := &m.allowance; {
-	case m.hasRoomForFiles(bytes):
+	case m.HasRoomForFiles(bytes):
 		return nil
 	case m.Pooled() && !slices.Contains(a.refused, t):
 		a.demand, a.latecomer = max(a.demand, bytes+m.leftToProcesses()), true
@@ -145,8 +145,8 @@ func (m *Memory) AwaitMemory(t *node.Task, bytes uint64) error {
 	return abi.ENOSPC
 }
 
-// hasRoomForFiles reports that they may take so many more bytes of memory at once.
-func (m *Memory) hasRoomForFiles(bytes uint64) bool {
+// HasRoomForFiles reports that they may take so many more bytes of memory at once.
+func (m *Memory) HasRoomForFiles(bytes uint64) bool {
 	if !m.Pooled() {
 		return m.Unused() > 0
 	}
