@@ -37,7 +37,7 @@ func listTree(m foldermsg.List) (parts []foldermsg.Listing) {
 			names = append(names, fmt.Sprintf("%06d", i))
 		}
 	} else if len(names) == 0 {
-		names = []string{"100x100x0", "12000", "150x200", "2x2", "40000"}
+		names = []string{"100x100x0", "8000", "150x200", "2x2", "40000"}
 	}
 	for _, name := range names {
 		entries = append(entries, foldermsg.Entry{Name: name, Stat: stat(path.Join(m.Path, name), mode)})
@@ -82,9 +82,9 @@ func TestAWalkOfALargeTreeKillsNobody(t *testing.T) {
 	}
 	for name, jobs := range map[string][][2]string{
 		"many links":            {{"150x200", "30150\n"}},
-		"a large directory":     {{"12000 150x200 12000", "12000\n30150\n12000\n"}},
+		"a large directory":     {{"8000 150x200 8000", "8000\n30150\n8000\n"}},
 		"one that is too large": {{"40000 2x2", "-1\n6\n"}},
-		"too many directories":  {{"100x100x0", "-1\n"}, {"12000", "12000\n"}},
+		"too many directories":  {{"100x100x0", "-1\n"}, {"8000", "8000\n"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -60,7 +60,7 @@ func (g *gateway) putDormant(n *node.Node, at hostName, file *dormantFile) (name
 	stat := &file.stat
 	nameless = g.putName(n, at, Entry{Inode: node.Name{Home: n.ID, Serial: dormantSerial}, Type: stat.Mode & abi.S_IFMT, Target: stat.Target, Traits: stat.Traits})
 	part.Of(n).shards.Get(at.Dir).slots.byName.Get(at.Name).dormant = file
-	vm.Of(n).AddOverhead(dormantOverhead)
+	vm.Of(n).AddOverhead(recordOverhead)
 	return nameless
 }
 
@@ -114,6 +114,7 @@ func isSmall(n *node.Node, names int) bool { return names <= mostAwake(n) }
 type company struct {
 	positions positionRange
 	dormant   []string
+	bytes     uint64 // that it takes to wake those
 }
 
 // companyOf is all the names of a small directory, and otherwise those that are listed near one.
@@ -123,13 +124,11 @@ func (sh *shard) companyOf(n *node.Node, near *slot) (c company) {
 	}
 	for sl := range sh.slots.added.within(c.positions) {
 		if sl.dormant != nil {
-			c.dormant = append(c.dormant, sl.name)
+			c.dormant, c.bytes = append(c.dormant, sl.name), c.bytes+overheadOf(sl.entry.Type)
 		}
 	}
 	return c
 }
-
-func (c *company) bytes() uint64 { return uint64(len(c.dormant)) * inodeOverhead }
 
 func (g *gateway) wakeCompany(n *node.Node, f *folder, dir node.Name, c company) {
 	for _, name := range c.dormant {
@@ -141,8 +140,11 @@ func (g *gateway) wakeCompany(n *node.Node, f *folder, dir node.Name, c company)
 // wakeIfSmall wakes a small directory that may be used, if there is room at once.
 func (g *gateway) wakeIfSmall(n *node.Node, f *folder, dir node.Name) {
 	sh, d := part.Of(n).shards.Look(dir), g.files.Look(dir).directory
-	if sh.dormant > 0 && !d.frozen && isSmall(n, sh.present) && g.hasRoom(n, uint64(sh.dormant)*inodeOverhead) {
-		g.wakeCompany(n, f, dir, sh.companyOf(n, nil))
+	if sh.dormant == 0 || d.frozen || !isSmall(n, sh.present) || !g.hasRoom(n, uint64(sh.dormant)*inodeOverhead) {
+		return
+	}
+	if c := sh.companyOf(n, nil); g.hasRoom(n, c.bytes) {
+		g.wakeCompany(n, f, dir, c)
 	}
 }
 
@@ -162,10 +164,10 @@ func wakeFor(t *node.Task, at place) (woke bool, _ error) {
 		return sh.dormant < before, nil
 	}
 	c := sh.companyOf(n, sh.slots.byName.Look(at.Name))
-	err := g.awaitRoom(t, c.bytes())
+	err := g.awaitRoom(t, c.bytes)
 	if err == abi.ENOMEM {
 		c.dormant = []string{at.Name}
-		err = g.awaitRoom(t, c.bytes())
+		err = g.awaitRoom(t, overheadOf(sh.entry(at.Name).Type))
 	}
 	if err == nil {
 		g.wakeCompany(n, f, at.Dir.Inode, c)

@@ -189,7 +189,7 @@ func (g *gateway) putToSleep(n *node.Node, at hostName, e Entry, stat foldermsg.
 	} else {
 		g.release(n, e.Inode)
 	}
-	return inodeOverhead - dormantOverhead
+	return overheadOf(stat.Mode)
 }
 
 // isQuiet reports whether a directory's names may be evicted. None is while a server is away, since it could not be had again.
@@ -284,7 +284,7 @@ func (g *gateway) forgetNames(n *node.Node, name node.Name) uint64 {
 	}
 	n.Charge(64 * len(names))
 	d.listed, d.forgotten = false, true
-	return uint64(len(names)) * dormantOverhead
+	return uint64(len(names)) * recordOverhead
 }
 
 // A retirement finds which of some files of one home are idle. As a request, it ends their inodes, and answers with idleFiles.

@@ -189,6 +189,16 @@ type difference struct {
 	stat *foldermsg.Stat
 }
 
+// roomFor is the most that it takes to give them inodes.
+func roomFor(differences []difference) (bytes uint64) {
+	for _, d := range differences {
+		if d.stat != nil {
+			bytes += recordOverhead + overheadOf(d.stat.Mode)
+		}
+	}
+	return bytes
+}
+
 // differences has the new names before those that have gone, so that a file which has moved is never without one.
 func (m *listingMerge) differences(n *node.Node, g *gateway, f *folder) (list []difference) {
 	sh, l := part.Of(n).shards.Look(m.dir), m.listing
@@ -270,7 +280,7 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 	g.files.Get(m.dir).resumeStories(l)
 	isNews, sh := d.news.admits(f.number, m.asked()), part.Of(n).shards.Look(m.dir)
 	differences := m.differences(n, g, f)
-	wakes := isSmall(n, sh.present+len(differences)) && g.hasRoom(n, uint64(len(differences))*inodeOverhead)
+	wakes := isSmall(n, sh.present+len(differences)) && g.hasRoom(n, roomFor(differences))
 	for _, diff := range differences {
 		at := hostName{m.dir, diff.name}
 		if pending, is := d.pending[diff.name]; is {

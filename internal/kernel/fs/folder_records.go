@@ -218,7 +218,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 	in.live.neverFetched = in.Unfetched
 	s.inodes.Set(name, in)
 	s.cached++
-	vm.Of(n).AddOverhead(inodeOverhead)
+	vm.Of(n).AddOverhead(overheadOf(stat.Mode))
 	return name
 }
 

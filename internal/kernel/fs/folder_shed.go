@@ -17,18 +17,18 @@ import (
 
 func init() { codec.Register((*sweep)(nil)) }
 
-// dormantOverhead is about what a name takes of the host's memory while it is dormant or packed.
-const dormantOverhead = 640
+// recordOverhead is about what the gateway takes of the host's memory for a file's record, or for a name that is dormant or packed.
+const recordOverhead = 1 << 10
 
-// cacheBytes counts the files that other kernels are home to as well.
-func (g *gateway) cacheBytes(n *node.Node) uint64 {
-	return uint64(g.files.Len()*inodeOverhead + (part.Of(n).dormant+g.packedNames)*dormantOverhead)
-}
-
-// cacheOverhead is the part of Overhead that is not for inodes.
+// cacheOverhead is the part of Overhead that is for those.
 func cacheOverhead(n *node.Node) int {
 	g := gatewayPart.Of(n)
-	return (part.Of(n).dormant+g.packedNames)*dormantOverhead + int(g.reserved)
+	return (g.files.Len()+part.Of(n).dormant+g.packedNames)*recordOverhead + int(g.reserved)
+}
+
+// cacheBytes takes in the inodes, wherever they are homed.
+func (g *gateway) cacheBytes(n *node.Node) uint64 {
+	return uint64(cacheOverhead(n) + g.files.Len()*inodeOverhead)
 }
 
 // leastCache is what a gateway takes unasked and does not give back. So a chip that is full of files still runs programs from folders.
@@ -65,7 +65,7 @@ func (g *gateway) admit(n *node.Node, f *folder, part foldermsg.Listing) folderm
 	}
 	f.partialNames += len(part.Entries)
 	key, q := hostKey{f.name.Account, part.Dir}, f.question(part.Question)
-	bytes, reserved := uint64(f.partialNames)*dormantOverhead, uint64(0)
+	bytes, reserved := uint64(f.partialNames)*recordOverhead, uint64(0)
 	if q != nil {
 		reserved = q.reserved
 	}
@@ -180,7 +180,7 @@ func (g *gateway) joinSweep(n *node.Node, wanted uint64) *sweep {
 	if g.sweep != nil {
 		return g.sweep
 	}
-	g.sweep = &sweep{wanted: max(wanted, 1), freed: uint64(g.packedNames) * dormantOverhead}
+	g.sweep = &sweep{wanted: max(wanted, 1), freed: uint64(g.packedNames) * recordOverhead}
 	for _, f := range g.folders {
 		for _, key := range f.packed {
 			g.dropPacked(key)

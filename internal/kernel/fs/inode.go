@@ -200,7 +200,7 @@ func (s *state) makeInode(t *node.Task, dir Ref, mode uint32, owner cred.Owner) 
 			return Ref{}, nil, err
 		}
 	}
-	vm.Of(t.Node).AddOverhead(inodeOverhead)
+	vm.Of(t.Node).AddOverhead(overheadOf(mode))
 	r, in := Ref{v, t.Node.NewName()}, newInode(t.Node, mode)
 	if dir.isInShm() {
 		r.Inode.Serial |= shmBit

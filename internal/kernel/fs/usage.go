@@ -54,8 +54,13 @@ func addUsage(t *node.Task, round *node.Round, isStorable bool, st *abi.Statfs) 
 }
 
 // inodeOverhead is about what a file with one name takes of the host's memory, beside its pages.
-// nameOverhead is that of any further name.
-const inodeOverhead, nameOverhead = 2 << 10, 1 << 9
+// nameOverhead is that of any further name, and shardOverhead what a directory takes besides.
+const inodeOverhead, nameOverhead, shardOverhead = 2 << 10, 1 << 9, 3 << 10
+
+// overheadOf is that of a new file with a mode.
+func overheadOf(mode uint32) uint64 {
+	return uint64(inodeOverhead + shardOverhead*count(mode&abi.S_IFMT == abi.S_IFDIR))
+}
 
 // furtherNames counts those that no inode here pays for: links, and the names of other kernels' files.
 func (s *state) furtherNames() int { return max(0, s.names-(s.inodes.Len()-s.cached)) }
@@ -63,5 +68,5 @@ func (s *state) furtherNames() int { return max(0, s.names-(s.inodes.Len()-s.cac
 // Overhead is about what the files that are homed here take, beside their pages, and the chip's watches, and the changes that are kept for hosts.
 func Overhead(n *node.Node) uint64 {
 	s := part.Of(n)
-	return uint64(s.inodes.Len()*inodeOverhead + s.furtherNames()*nameOverhead + watchPart.Of(n).kept*watchCost + journalBytes(n) + cacheOverhead(n) + nameHistoryPart.Of(n).trailBytes)
+	return uint64(s.inodes.Len()*inodeOverhead + s.shards.Len()*shardOverhead + s.furtherNames()*nameOverhead + watchPart.Of(n).kept*watchCost + journalBytes(n) + cacheOverhead(n) + nameHistoryPart.Of(n).trailBytes)
 }
