@@ -37,7 +37,7 @@ func listTree(m foldermsg.List) (parts []foldermsg.Listing) {
 			names = append(names, fmt.Sprintf("%06d", i))
 		}
 	} else if len(names) == 0 {
-		names = []string{"100x100x0", "8000", "150x200", "2x2", "40000"}
+		names = []string{"100x100x0", "150x200", "2x2", "40000", "8000"}
 	}
 	for _, name := range names {
 		entries = append(entries, foldermsg.Entry{Name: name, Stat: stat(path.Join(m.Path, name), mode)})

@@ -216,7 +216,8 @@ func (w *sweep) advance(n *node.Node, g *gateway) bool {
 		if g.isDirectory(dir.name) {
 			for sl := range s.shards.Look(dir.name).slots.added.after(dir.after) {
 				if n.Ticks++; sl.entry.isDir() && g.isDirectory(sl.entry.Inode) && s.shards.Look(sl.entry.Inode).present > 0 {
-					dir.after, w.way = sl.position, append(w.way, sweptDirectory{name: sl.entry.Inode})
+					dir.after = sl.position
+					w.way = append(w.way, sweptDirectory{name: sl.entry.Inode})
 					break
 				}
 			}
