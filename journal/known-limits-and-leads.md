@@ -295,3 +295,4 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N85 | A revoked key works again after a restore | Not tried. With every store put back or new, nothing that is left knows of the revocation |
 | sa9 | The host appends inside one write of over 16 MiB | The status is now 125. The parts are not gathered ([sa9](bugs/sa9-hosts-append-lands-inside-a-jobs-record.md)) |
 | of8 | On overlayfs with no inotify, a reader misses writes | Fixed ([of8](bugs/of8-on-overlayfs-a-reader-missed-writes.md)) |
+| N16 | A log that is cut short after a crash passes for torn | [Fixed](bugs/N16-logs-that-are-cut-after-a-crash.md), but for `durability = "crash"` |

@@ -99,3 +99,24 @@ func TestARollbackThatCannotFitLeavesTheRoomFree(t *testing.T) {
 		rm filler; "$0" up`, rookery(t).Path, t.TempDir())
 	run(t, script)
 }
+
+// The first host has missed a volume. The others are killed, so that no end is named, and their logs lose all from that volume on.
+func TestLogsOfHostsThatAreCutAfterACrashDoNotPassForOld(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	run(t, on(t, c.hosts[0], "exec", "true"))
+	c.kill(0)
+	run(t, on(t, c.hosts[1], "volume", "create", "confirmed"))
+	c.kill(1)
+	c.kill(2)
+	for _, host := range c.hosts[1:] {
+		onHost(t, host.State, `for f in instances/*/k*.log.*; do
+			at=$(grep -abo confirmed $f | awk -F: 'NR == 1 {print $1}')
+			if test "$at"; then truncate -s $at $f; fi
+		done`)
+	}
+	for i := range c.hosts {
+		c.start(i).awaitSaid("runs")
+	}
+	begin(t, on(t, c.hosts[0], "up")).ends(125, "cannot be recovered", "corrupt")
+}

@@ -19,6 +19,9 @@ import (
 // Invariant: in such a file every record is written over blanks that have been synced, so none that is torn leaves zeros in a record.
 // A journal's records are whole sectors. Those of a log are too many and too small for that: see label.go.
 //
+// Those blanks go on for a whole sector past the one in which the next will begin: its guard.
+// So a file that has none after its last whole record, or zeros where the next would begin, has lost its end to damage, and not to a crash. That takes no second sync.
+//
 // A file whose entries are synced later has watermarks for that (watermark.go), and blanks only for speed. It gets them while its syncs
 // are small, so a busy one is not written twice.
 
@@ -43,10 +46,10 @@ type blanks struct{ written, synced int64 }
 
 // overwrite writes a record. It adds blanks before they run out, so that they can share its sync.
 func (b *blanks) overwrite(file diskio.File, record []byte, at int64) error {
-	end := at + int64(len(record))
+	end := int64(sectorEnd(writeStart(int(at)+len(record)))) + sectorSize // of its guard
 	spare := min(end/blankPart, mostBlank) &^ (sectorSize - 1)
 	if b.written < end+spare/2 {
-		if err := b.extend(file, (end+spare+sectorSize-1)&^(sectorSize-1)); err != nil {
+		if err := b.extend(file, end+spare); err != nil {
 			return err
 		}
 	}
@@ -79,6 +82,16 @@ func (b *blanks) extend(file diskio.File, to int64) error {
 		b.written += int64(n)
 	}
 	return nil
+}
+
+// hasGuard reports whether a file could be as a crash has left it, if the write that would begin at an offset had a guard before it.
+func hasGuard(file []byte, offset int) bool {
+	for at := sectorEnd(offset); at+sectorSize <= len(file); at += sectorSize {
+		if isBlank(file, at, at+sectorSize) {
+			return !AllZero(file[offset:sectorEnd(offset)])
+		}
+	}
+	return false
 }
 
 // isBlank reports whether a part of a file, which lies within one sector, is as the blanks were written.

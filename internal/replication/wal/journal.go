@@ -60,10 +60,22 @@ type Segment struct {
 	Sum    uint32 // of so much, if this process wrote it
 	blanks blanks
 	// row is that of its last record, or zero if it has none.
-	row   row
-	whole bool // as an earlier process left it
-	read  int  // how many of its bytes were whole records
+	row    row
+	whole  bool   // as an earlier process left it
+	read   int    // how many of its bytes were whole records
+	ending ending // that the last of those tells of
 }
+
+// An ending is what a record says must come after it.
+type ending uint8
+
+const (
+	anyEnding ending = iota
+	// guardedEnding is a guard: see blank.go.
+	guardedEnding
+	// continuedEnding is that, and the next segment with a whole record. Otherwise that could be cut to nothing, and pass for one that was just begun.
+	continuedEnding
+)
 
 // A row tells where the journal began when a record was written.
 type row struct {
@@ -88,6 +100,7 @@ type journalRecord struct {
 	mark   watermark
 	// boot is in the first record of a segment whose entries are synced later.
 	boot    string
+	ending  ending
 	padding []byte
 }
 
@@ -108,6 +121,7 @@ func (r *journalRecord) Code(c *wire.Coder) {
 	wire.Number(c, &r.row.opened)
 	r.mark.Code(c)
 	c.String(&r.boot)
+	wire.Number(c, &r.ending)
 	c.Rest(&r.padding)
 }
 
@@ -164,6 +178,9 @@ func (j *Journal) replayAll(segments []*Segment, names []string) {
 			j.Damaged = true
 		}
 	}
+	for i, s := range segments {
+		j.Damaged = j.Damaged || s.ending == continuedEnding && (i+1 == len(segments) || segments[i+1].read == 0)
+	}
 	j.Damaged = j.Damaged || len(incomplete) > 0
 }
 
@@ -205,6 +222,10 @@ func (j *Journal) replay(s *Segment, incomplete map[string]bool) bool {
 		return false
 	}
 	s.Size = int64(len(data))
+	return j.replayRecords(s, data, incomplete) && (s.ending == anyEnding || hasGuard(data, s.read))
+}
+
+func (j *Journal) replayRecords(s *Segment, data []byte, incomplete map[string]bool) bool {
 	file, boot := data, ""
 	for !unused(data, 0, len(data)) {
 		var r journalRecord
@@ -218,7 +239,7 @@ func (j *Journal) replay(s *Segment, incomplete map[string]bool) bool {
 		} else if state != wire.RecordWhole {
 			return state == wire.RecordTorn || partlyBlank(data)
 		}
-		s.row, boot = r.row, cmp.Or(r.boot, boot)
+		s.row, s.ending, boot = r.row, r.ending, cmp.Or(r.boot, boot)
 		for _, w := range r.writes {
 			switch f := j.fileFrom(w.name, s); {
 			case len(w.data) == 0:
@@ -269,6 +290,20 @@ func (j *Journal) StartSegment() {
 	if j.syncs() {
 		diskio.Must(j.SyncNames())
 	}
+	if count := len(j.Segments); j.policy.Mode.SavesBySync() && count > 1 && j.Segments[count-2].File != nil {
+		j.link(j.Segments[count-2], s)
+	}
+}
+
+// link has a segment say that another follows it, once that is sure to be found.
+func (j *Journal) link(s, next *Segment) {
+	put := func(to *Segment, e ending) {
+		diskio.Must(j.write(to, &journalRecord{ending: e}))
+		diskio.Must(to.File.Sync())
+		to.File.synced, to.blanks.synced = to.Size, to.blanks.written
+	}
+	put(next, guardedEnding)
+	put(s, continuedEnding)
 }
 
 // fileFrom returns a file, which starts in s if it is new.
@@ -348,6 +383,9 @@ func (j *Journal) write(s *Segment, r *journalRecord) (err error) {
 	j.row.first = max(j.row.first, j.Segments[0].number)
 	if r.row = j.row; j.policy.Mode.Flushes() {
 		r.mark = s.File.watermark(j.chip, s.Size)
+	}
+	if j.policy.Mode.SavesBySync() {
+		r.ending = max(r.ending, guardedEnding)
 	}
 	j.buf = slices.Grow(j.buf[:0], len(j.data)+len(j.data)/64+sectorSize)
 	j.buf = wire.Encode(j.buf[:wire.RecordHeader], r)

@@ -22,6 +22,8 @@ type label struct {
 	bounded bool
 	reach   wire.Position
 	mark    watermark
+	// guarded says that the write has a guard: see blank.go.
+	guarded bool
 }
 
 const (
@@ -37,6 +39,7 @@ func (b *label) Code(c *wire.Coder) {
 		b.reach.Code(c)
 	}
 	b.mark.Code(c)
+	c.Bool(&b.guarded)
 }
 
 // writeStart is where the write begins that follows one that ended at an offset.
@@ -59,7 +62,7 @@ func writeEnd(offset int) int {
 func (s *Store) labelled(l *Log, r *logRecord, at int) []byte {
 	const room = 2 * mostLabel // for the label, so that the record need not be moved
 	buf := wire.AppendRecord(slices.Grow(s.buf[:0], room)[:room], r)
-	s.label = label{size: len(buf) - room, fence: s.Fence, reach: l.Last()}
+	s.label = label{size: len(buf) - room, fence: s.Fence, reach: l.Last(), guarded: s.overwrites(l)}
 	s.label.bounded = s.Syncs() && (s.Doubt == "" || s.Doubt == DoubtZeroed)
 	if s.syncsLater() && !l.isJournalled() {
 		s.label.mark = l.File.watermark(nameSum(s.Chip), int64(at))

@@ -24,17 +24,21 @@ type lateLog struct {
 }
 
 func bothWays(t *testing.T, test func(t *testing.T, open func() *lateLog)) {
+	bothWaysWith(t, thisBoot, test)
+}
+
+func bothWaysWith(t *testing.T, p Policy, test func(t *testing.T, open func() *lateLog)) {
 	for name, journalled := range map[string]bool{"alone": false, "in a journal": true} {
 		t.Run(name, func(t *testing.T) {
 			test(t, func() *lateLog {
 				l := &lateLog{folder: folderDisk(t.TempDir())}
 				var disk diskio.Disk = l.folder
 				if journalled {
-					l.journal = ReadJournal(disk, "chip", thisBoot)
+					l.journal = ReadJournal(disk, "chip", p)
 					l.journal.Start(1<<20, 1)
 					disk = l.journal
 				}
-				l.Store = NewStore(disk, "k0.", "chip", thisBoot)
+				l.Store = NewStore(disk, "k0.", "chip", p)
 				return l
 			})
 		})
@@ -166,7 +170,7 @@ func TestRecordsInsideAnEntryVouchForNothing(t *testing.T) {
 			other.add(1, bytes.Repeat([]byte("x"), 100))
 			other.beginSync().Finish()
 		}
-		l.add(1, []byte("first"))
+		l.add(1, []byte("FIRST")) // no blank ends so
 		hole := len(l.bytes())
 		l.add(1, other.bytes())
 		data := l.bytes()

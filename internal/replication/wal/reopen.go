@@ -80,9 +80,10 @@ type reading struct {
 	// log is as much as can be trusted, or nil if it has no head or no checkpoint.
 	log *Log
 	Standing
-	reach  wire.Position // of its last label
-	whole  int           // bytes
-	spoilt bool          // there may be more in it than that
+	reach   wire.Position // of its last label
+	whole   int           // bytes
+	spoilt  bool          // there may be more in it than that
+	guarded bool          // as its last label says
 }
 
 // ReadBest returns the most advanced log that is whole, and sets the standing from all of them.
@@ -156,7 +157,7 @@ func (s *Store) readLog(name string, names []string, verify bool) reading {
 		return reading{name: name, spoilt: true}
 	}
 	r := parseLog(data, s.Chip, s.Policy)
-	if r.log != nil && !r.spoilt && isCutShort(name, r.whole, names) {
+	if r.log != nil && !r.spoilt && (isCutShort(name, r.whole, names) || r.guarded && !hasGuard(data, writeStart(r.whole))) {
 		r.Doubt, r.spoilt = DoubtCorrupt, true
 	}
 	if r.name = name; r.log == nil || r.log.Base.Chain == 0 || !verify {
@@ -213,7 +214,7 @@ func parseLog(data []byte, chip string, p Policy) (got reading) {
 		if got.Doubt == DoubtZeroed && !b.bounded {
 			got.Doubt = DoubtCorrupt
 		}
-		offset, got.whole, got.reach = next, next, b.reach
+		offset, got.whole, got.reach, got.guarded = next, next, b.reach, b.guarded
 	}
 	return got
 }

@@ -17,7 +17,7 @@ func FuzzRecords(f *testing.F) {
 		entries := []*pb.Entry{wire.NewEntry(1, 2, pb.EntryNormal, []byte("data"))}
 		return []wire.Coded{
 			&logRecord{recordHead, Standing{2, DoubtCorrupt, "boot", l}, "chip", k, entries, k.Position, false},
-			&label{1, 2, true, wire.Position{Term: 3, Index: 4}, watermark{5, 6}},
+			&label{1, 2, true, wire.Position{Term: 3, Index: 4}, watermark{5, 6}, true},
 			&journalRecord{writes: []journalWrite{{"k1.log.2", 3, []byte{4}}}},
 		}
 	})
