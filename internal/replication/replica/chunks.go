@@ -134,6 +134,7 @@ func (g *group) askAnotherSeat() {
 	if p.givenUp >= len(g.seats)-1 {
 		if p.lacks == 0 {
 			w.unserved = p.chunk
+			g.store.Chunks().Reread(p.chunk)
 		}
 		w.pull, w.turn, w.restUntil = chunkPull{}, w.turn+1, g.n.now+pullPatience
 		g.n.reached(w.restUntil) // so that the Node steps then

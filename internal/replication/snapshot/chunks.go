@@ -50,6 +50,8 @@ type chunkState struct {
 	whole, synced, unchecked bool
 	// onTrust says that it was taken for whole at the start, and has not been read back since.
 	onTrust bool
+	// unread says that the last check could not read it.
+	unread bool
 }
 
 // OpenChunks finds the files of a seat, among the names of its disk. It takes only those of its log's checkpoint for whole.
@@ -285,6 +287,11 @@ func (s *Chunks) Reconsider(c machine.Chunk) {
 	s.change(c, func(f *chunkState) { f.unchecked = !f.whole })
 }
 
+// Reread has a chunk checked again if it is only the reading of it that has failed.
+func (s *Chunks) Reread(c machine.Chunk) {
+	s.change(c, func(f *chunkState) { f.unchecked = f.unchecked || f.unread && !f.whole })
+}
+
 // ReadAt reads some of a chunk's file, and does not check it.
 func (s *Chunks) ReadAt(c machine.Chunk, into []byte, at int64) error {
 	f, err := s.disk.Open(s.Name(c))
@@ -295,18 +302,18 @@ func (s *Chunks) ReadAt(c machine.Chunk, into []byte, at int64) error {
 	return diskio.ReadFull(f, into, at)
 }
 
-// isRight reads a whole chunk, perhaps past the cache.
-func (s *Chunks) isRight(c machine.Chunk, stored bool) bool {
+// isRight reads a whole chunk, perhaps past the cache. unread says that it could not, which says nothing of what is in the file.
+func (s *Chunks) isRight(c machine.Chunk, stored bool) (right, unread bool) {
 	f, err := s.disk.Open(s.Name(c))
 	if err != nil {
-		return false
+		return false, true
 	}
 	defer f.Close()
 	if stored {
 		f = diskio.Stored(f)
 	}
 	data, err := diskio.ReadRange(f, 0, int64(c.Size))
-	return err == nil && chunkfile.Is(c, data)
+	return err == nil && chunkfile.Is(c, data), err != nil && !errors.Is(err, diskio.ErrDamaged)
 }
 
 // Check reads a chunk back, and notes and reports whether it is whole. It waits for the disk, as do Put and Sync.
@@ -332,13 +339,13 @@ func (s *Chunks) check(c machine.Chunk, stored bool) bool {
 	s.hold(1, c)
 	defer s.hold(-1, c)
 	suspected := !s.Has(c)
-	whole := s.isRight(c, suspected || stored)
+	whole, unread := s.isRight(c, suspected || stored)
 	if !whole {
 		s.Suspect(c)
 	}
 	s.change(c, func(f *chunkState) {
 		if f.onTrust = false; suspected || !whole { // a suspicion that has come meanwhile may be of later damage
-			f.whole, f.unchecked = f.whole || whole, false
+			f.whole, f.unchecked, f.unread = f.whole || whole, false, unread
 		}
 	})
 	return whole
