@@ -296,3 +296,5 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | sa9 | The host appends inside one write of over 16 MiB | The status is now 125. The parts are not gathered ([sa9](bugs/sa9-hosts-append-lands-inside-a-jobs-record.md)) |
 | of8 | On overlayfs with no inotify, a reader misses writes | Fixed ([of8](bugs/of8-on-overlayfs-a-reader-missed-writes.md)) |
 | N16 | A log that is cut short after a crash passes for torn | [Fixed](bugs/N16-logs-that-are-cut-after-a-crash.md), but for `durability = "crash"` |
+| N15 | Two old disks lose confirmed calls | The notes that expose them after a loss of power are [synced](bugs/N15-notes-are-lost-with-the-power.md). The rest [has no fix](bugs/k12-two-old-disks.md) |
+| N17 | Until a restored chip is `up`, a disk of the abandoned history is believed | Not fixed, and not run again. A restored folder can be told by its birth, but so can an old copy. If most folders being copies began a new history, two old disks would discard what the good third has, which a recovery now keeps. Only an operator knows which is meant, so it takes a new command |

@@ -3,9 +3,11 @@ package test
 import (
 	"fmt"
 	"os/exec"
+	"syscall"
 	"testing"
 
 	"rookery/internal/harness/rig"
+	"rookery/internal/storage/hostfile/disktest"
 )
 
 // The third seat has missed the note, and the other two lose their ends while the chip is down.
@@ -64,13 +66,33 @@ func (d *desk) copyDisks(ids []int, to []string) {
 // Only kernel 0's log says that the note was confirmed. The others have had its messages, as they might before a loss of power.
 func TestARollbackDoesNotHideTwoOldDisks(t *testing.T) {
 	t.Parallel()
-	d, ids, old, whole := newDesk(t), []int{0, 8}, []string{t.TempDir(), t.TempDir()}, t.TempDir()
+	d := newDesk(t)
 	d.found("8", "power")
+	d.refusesTwoOldDisks(func() {})
+}
+
+// Linux itself drops what was not synced, which "fault power" does only to the logs.
+func TestTheNotesOfWhatWasShownOutliveThePower(t *testing.T) {
+	t.Parallel()
+	disk := disktest.NewFailing(t)
+	d := &desk{upIn(t, disk.Dir+"/chip", 8), t}
+	d.refusesTwoOldDisks(func() {
+		for _, pid := range processesNaming(d.State + "\x00") {
+			_ = rig.Signal(pid, syscall.SIGKILL) // it may have ended
+		}
+		disk.LosePower()
+	})
+}
+
+func (d *desk) refusesTwoOldDisks(afterOutage func()) {
+	t := d.t
+	ids, old, whole := []int{0, 8}, []string{t.TempDir(), t.TempDir()}, t.TempDir()
 	d.write("early")
 	d.do("fault", "kill", "9")
 	d.copyDisks(ids, old)
 	d.write("confirmed")
 	d.do("fault", "power")
+	afterOutage()
 	must(0, rig.CopyDisk(d.disk(8), whole))(t)
 	for i, id := range ids {
 		must(0, rig.CopyDisk(old[i], d.disk(id)))(t)

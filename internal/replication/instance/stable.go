@@ -1,9 +1,13 @@
 package instance
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/replication/hostnet"
 	coded "rookery/internal/replication/wire"
@@ -11,7 +15,7 @@ import (
 )
 
 // Each instance notes how far the kernels that it leads are stable, in a file of the state folder that is on none of their disks. So a
-// rollback can tell old copies of those from a loss of power. Nothing waits for a note to be synced, and any may be missing.
+// rollback can tell old copies of those from a loss of power. A note is synced before a client sees what it tells of, but any may be missing.
 //
 // Invariant: the notes are of the present run. They go whenever a chip is about to start with no instance running.
 
@@ -43,10 +47,14 @@ type stableNotes struct {
 	file *os.File // nil if it cannot be made
 	note stableNote
 	buf  []byte
+	// syncNames has the file found after a loss of power.
+	syncNames func() error
 }
 
 func openStableNotes(c hostnet.Chip, id int) *stableNotes {
-	s := new(stableNotes)
+	s := &stableNotes{syncNames: sync.OnceValue(func() error {
+		return errors.Join(hostfile.SyncDir(stableDir(c)), hostfile.SyncDir(c.State))
+	})}
 	if c.Mode().Flushes() {
 		_ = os.Mkdir(stableDir(c), 0o700) // it is mostly there
 		s.file, _ = hostfile.OpenRegular(stableFile(c, id), os.O_WRONLY|os.O_CREATE)
@@ -60,6 +68,16 @@ func (s *stableNotes) write(kernel int, p coded.Position) {
 	s.note.Position = p
 	s.buf = coded.AppendRecord(s.buf[:0], &s.note)
 	_, _ = s.file.WriteAt(s.buf, int64(kernel)*stableSlot)
+}
+
+// sync is replica.Config's SyncStable.
+func (s *stableNotes) sync() error {
+	conn, err := s.file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := conn.Control(func(fd uintptr) { err = unix.Fdatasync(int(fd)) })
+	return errors.Join(closed, err, s.syncNames())
 }
 
 // readStable returns the latest note of each kernel.

@@ -64,6 +64,9 @@ type gated struct {
 	pledges   []pledge
 	// proposed is the last window of this term, and stable the last entry that is known to be that.
 	proposed, stable wire.Position
+	// noted is the last entry of which Config.Stable has made a lasting note. The next is waited for until notedBy, which is zero if none is under way.
+	noted   uint64
+	notedBy int64
 }
 
 // outlet is the part of a client's link that does.
@@ -158,8 +161,9 @@ func (p *post) stepGate() {
 		}
 	}
 	fellShort := p.redeem()
+	showable := p.awaitNote()
 	p.withheld = slices.DeleteFunc(p.withheld, func(c *link) bool {
-		for len(c.held) > 0 && c.held[0].index <= p.stable.Index {
+		for len(c.held) > 0 && c.held[0].index <= showable {
 			p.show(c, c.held[0])
 			c.held = slices.Delete(c.held, 0, 1)
 		}
@@ -175,6 +179,28 @@ func (p *post) stepGate() {
 		}
 		return isOpen
 	})
+}
+
+// awaitNote returns the last entry that a client may see. The note that it is stable must outlast a loss of power as the entry does, or a
+// rollback could take old copies of the logs for torn ones. That only guards against two bad disks, so a note that hangs holds nothing up for long.
+func (p *post) awaitNote() uint64 {
+	const patience = second
+	cfg, stable := &p.n.cfg, p.stable.Index
+	if cfg.SyncStable == nil || !cfg.Mode.Flushes() {
+		return stable
+	}
+	isDue := func(c *link) bool {
+		return slices.ContainsFunc(c.held, func(v heldView) bool { return p.noted < v.index && v.index <= stable })
+	}
+	if p.notedBy == 0 && slices.ContainsFunc(p.withheld, isDue) {
+		cfg.Stable(p.kernel, p.stable)
+		p.notedBy = p.n.now + patience
+		cfg.Host.Background(cfg.SyncStable, func(error) { p.noted, p.notedBy = stable, 0 })
+	}
+	if p.notedBy != 0 && p.n.reached(p.notedBy) {
+		return stable
+	}
+	return p.noted
 }
 
 // redeem takes what the open tickets have made stable. It reports whether any has fallen short of what was proposed.

@@ -90,6 +90,8 @@ type Config struct {
 	Spares []string
 	// Stable, if set, is told of each entry that a flush has covered, and keeps that apart from the disks: see Rollback.CheckStable.
 	Stable func(kernel int, p wire.Position)
+	// SyncStable, if set, makes that durable. It is called in the background, before a client sees the entry.
+	SyncStable func() error
 	// Observer, if set, is told all that kernels do here.
 	Observer   Observer
 	Breakpoint Breakpoint

@@ -1,8 +1,12 @@
 package disktest
 
 import (
+	"errors"
+	"os"
 	"os/exec"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/harness/need"
 )
@@ -44,6 +48,19 @@ func (d *Failing) Mend() { d.must("rm thin/filler") }
 
 // Remount drops the cache, so that only what the device has taken is left.
 func (d *Failing) Remount() { d.must("umount disk && mount -o loop thin/device disk") }
+
+// LosePower drops all that has not been synced. It waits for those who use the disk to end.
+func (d *Failing) LosePower() {
+	const shutdown, noFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
+	dir, err := os.Open(d.Dir)
+	if err == nil {
+		err = errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, noFlush), dir.Close())
+	}
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	d.must("timeout 60 sh -c 'until umount disk; do sleep 0.1; done' && mount -o loop thin/device disk")
+}
 
 func (d *Failing) sh(script string) ([]byte, error) {
 	cmd := exec.Command("sh", "-c", script)
