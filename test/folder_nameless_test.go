@@ -21,9 +21,17 @@ func holdOnHost(t *testing.T, dir, redirection string) (end func()) {
 
 const lockRange = `perl -e 'open F, "+<&=4" or die; fcntl F, 37, $range = pack "s x30", 1 or die'` // F_OFD_SETLK, F_WRLCK
 
-// Each story is played with a reader on the host, which must be reported, and with none, which must cost nothing.
+// Each story is played with a reader on the host, which must be reported if the keeper is lost too, and with none, which must cost nothing.
 func TestTheUsersOfARemovedFileAreKnownAtOnce(t *testing.T) {
 	t.Parallel()
+	for name, keeperLives := range map[string]bool{"the keeper lives": true, "the keeper is lost": false} {
+		t.Run(name, func(t *testing.T) { testUsersOfRemovedFiles(t, keeperLives) })
+	}
+}
+
+func testUsersOfRemovedFiles(t *testing.T, keeperLives bool) {
+	t.Parallel()
+	const hidesUsers = "flock 4; " + lockRange + "; rm a" // which leaves the server no lease to ask for
 	type story struct {
 		*shell
 		dir, removal string
@@ -31,7 +39,7 @@ func TestTheUsersOfARemovedFileAreKnownAtOnce(t *testing.T) {
 	}
 	var stories []story
 	m := localMachine(t)
-	for _, removal := range []string{"rm a", ": >b; mv b a", "flock 4; rm a", lockRange + "; rm a", "flock 4; " + lockRange + "; rm a"} {
+	for _, removal := range []string{"rm a", ": >b; mv b a", "flock 4; rm a", lockRange + "; rm a", hidesUsers} {
 		for _, shared := range []bool{true, false} {
 			dir := t.TempDir()
 			s := story{m.shell(t, "--dir", dir), dir, removal, shared}
@@ -48,11 +56,15 @@ func TestTheUsersOfARemovedFileAreKnownAtOnce(t *testing.T) {
 	for _, s := range stories {
 		s.done()
 	}
-	m.killServer(stories[0].shell)
+	if keeperLives {
+		m.killServer(stories[0].shell)
+	} else {
+		m.killServerAndKeeper(stories[0].shell, stories[0].dir)
+	}
 	for _, s := range stories {
 		t.Log(s.removal, s.shared)
 		expect(t, "the file", s.do("echo 2 >&4; cat <&5"), "1\n2\n")
-		if s.shared {
+		if !keeperLives && (s.shared || s.removal == hidesUsers) {
 			s.exits(125, "both had a file open", s.dir+"/a")
 		} else {
 			s.exits(0)
@@ -94,6 +106,7 @@ func TestAnOpenFileIsRemovedWhileThereIsNoServer(t *testing.T) {
 			sh.enter("exec 5<d/a\n")
 			sh.do("cat <&5")
 			sh.kill()
+			killFileKeeper(t, dir)
 			onHost(t, dir, "echo 2 >>d/a; "+removal)
 			m.attach(sh)
 			sh.do("cat <&5")
@@ -122,7 +135,8 @@ func TestAnotherUsersRemovedFileDoesNotOutlastItsServerInSilence(t *testing.T) {
 				trap './rookery down --state chip' EXIT
 				{
 					until ` + c.killsIf + `; do sleep 0.01; done
-					kill -9 $(./rookery status --state chip --json | grep -o '"folder_server": *[0-9]*' | grep -om1 '[0-9]*$')
+					server=$(./rookery status --state chip --json | grep -o '"folder_server": *[0-9]*' | grep -om1 '[0-9]*$')
+					kill -STOP $server; kill -9 $(cat /proc/$server/task/*/children) $server # with its keeper
 				} | ./rookery exec --state chip --dir p ./remover >said || status=$?
 				echo ended; exit ${status-0}`
 			job := begin(t, in(dir, exec.CommandContext(within(t, 1), "setpriv", "--reuid", "4321", "--regid", "4321", "--clear-groups", "sh", "-ec", script)))
@@ -150,6 +164,7 @@ func TestALastWriteToARemovedFileIsNotLostInSilence(t *testing.T) {
 			sh.send("mkfifo /tmp/go; exec 4>>a; rm a; echo ready; read x </tmp/go; echo late >&4; exec 4>&-; : >/tmp/done")
 			sh.await("ready")
 			m.pauseServer(sh)
+			killFileKeeper(t, dir, m.server(sh))
 			m.job(t, "echo >/tmp/go").ends(0)
 			waitUntil(t, "the job has written, or was too late and waits", func() bool {
 				return m.job(t, "echo /tmp/d[o]ne").ends(0) == "/tmp/done\n" || m.listing(sh).State == "blocked"
