@@ -36,13 +36,16 @@ func TestKernelsRunWithOneHostLostAndOthersRestarted(t *testing.T) {
 // The first and the last host are all that is left, and neither has what the second and the last had confirmed.
 func TestARestartedHostsMemosShowThatItsDisksAreOld(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, threeKernels)
+	image := smallImage(t)
+	run(t, runInImage(t, "--dir", image, "cp", "-L", "/bin/true", "/bin/echo", "/job/bin"))
+	c := (&cluster{t: t, flags: []string{"--image", image}}).found(3, threeKernels)
 	run(t, on(t, c.hosts[0], "exec", "true"))
 	c.kill(0)
 	c.stop(2)
 	onHost(t, c.hosts[2].State+"/..", "mkdir old; cp -a state/* old")
 	c.start(2).awaitSaid("runs")
 	run(t, on(t, c.hosts[1], "volume", "create", "confirmed"))
+	run(t, on(t, c.hosts[1], "exec", "taskset", "-c", "0", "true")) // or the copy may lack nothing of kernel 0, which is the one that must wait
 	c.kill(1)
 	c.kill(2)
 	onHost(t, c.hosts[2].State+"/..", "rm -r state/*; cp -a old/* state")
