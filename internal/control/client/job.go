@@ -198,6 +198,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		job.Prepared(&s.job, true)
 	}
 	s.start.Closed, s.start.Input = s.job.Closed, describeInput(s.job.Stdin)
+	s.start.NoInput = !job.Detach && s.start.Input == message.Source{}
 	s.describeOutputs()
 	if !job.Detach && (s.start.Input.Pipe != message.PipeID{} || s.start.Input.Typed && s.start.Input.Some) {
 		s.start.InputWaits = unreadIn(s.job.Stdin.(*os.File))

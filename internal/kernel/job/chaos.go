@@ -27,7 +27,7 @@ func (j *job) seedStreams() {
 	for _, s := range j.streams.all() {
 		s.seeded, s.stat.Atime, s.stat.Mtime, s.stat.Ctime = true, 0, 0, 0
 	}
-	if in := j.start.Input; !in.Some && !in.Regular && !in.Typed && !j.start.Detached {
+	if j.start.NoInput {
 		j.streams.stdin.end()
 	}
 }

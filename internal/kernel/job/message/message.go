@@ -97,6 +97,8 @@ type Start struct {
 	Sweep bool
 	// Detached says that the client wants nothing after Attached.
 	Detached bool
+	// NoInput says that the client will send only the end of stdin, as of /dev/null.
+	NoInput bool
 	// Timeout, if positive, is after how many nanoseconds the kernel acts as on Stop.
 	Timeout int64
 	// Memory and PIDs, unless they are 0, bound the memory and the threads of all its processes together.
