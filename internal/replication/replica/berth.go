@@ -16,6 +16,8 @@ type berth struct {
 	pledgedUntil, spare int64
 	// It may next take a trickle at trickleAt, and say that it starves at tellAt.
 	trickleAt, tellAt int64
+	// neededUntil is for how long its leader is taken to commit nothing without it.
+	neededUntil int64
 }
 
 // seatsHere counts the seats that share this one's disk, itself among them.
@@ -46,9 +48,9 @@ func (g *group) backupClaim() Claim {
 	b, s := &g.berth, g.store
 	c := b.pulling.Join(b.pledged)
 	c.Spare = max(c.Spare, min(b.spare, s.Log.Base.Size))
-	if g.berth.room.isLong(s.Log.Size) && g.claimsForItself() {
+	if (b.room.isLong(s.Log.Size) || s.Old != nil && b.room.isLong(s.Old.Size)) && g.claimsForItself() {
 		if c.Logs = s.Log.Size; s.Old != nil {
-			c.Logs = max(0, c.Logs-s.Old.Size)
+			c.Logs = max(c.Logs-s.Old.Size, s.Old.Size-c.Logs, 1)
 		}
 	}
 	return c
@@ -97,6 +99,9 @@ func (g *group) reserve(bytes, since int64) bool {
 // isCramped reports that the backup's log is about to fill its disk. A leader on this host brakes that, unless it has cut its own.
 func (g *group) isCramped() bool {
 	r := &g.berth.room
+	if s := g.store; r.need.Logs > 0 && s.Old != nil && s.Log.LastIndex() < s.Old.LastIndex() {
+		return r.exhausted()
+	}
 	return (r.need.Logs > 0 || g.hasOffer() && g.waitsForRoom()) && r.cramps(g.store.Log.Size)
 }
 

@@ -353,6 +353,8 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		if g.lead != nil {
 			handle(body, func(r *tellRoom) { g.lead.tracker.onTellRoom(seat, r) })
 		}
+	case frameNeeded:
+		g.berth.neededUntil = g.n.now + g.n.stretch(roomWatch)
 	case framePlea:
 		handle(body, func(p *plea) { g.onPlea(seat, p) })
 	case framePledge:

@@ -62,6 +62,30 @@ func (t *tracker) onStarved(seat int, s *starvation) {
 	}
 	h.starvation, h.heardAt = *s, t.n.now
 	t.sparing = t.sparing && !s.uncut
+	if t.needs(t.backup(seat)) {
+		t.g.send(seat, frameNeeded, nil)
+	}
+}
+
+// needs reports that commits have stopped, and that b is among the voters which lack least for a quorum. It may be far behind, if the one
+// that made the last commits has restarted since.
+func (t *tracker) needs(b *backup) bool {
+	if committed := t.onDisks(); committed != t.stalled.at || committed == t.g.store.Log.LastIndex() || t.stalled.since == 0 {
+		t.stalled = stall{committed, t.n.now}
+	}
+	counts := func(b *backup) bool { return !b.lost && t.g.members.votes(b.id) }
+	ahead := 0
+	for _, other := range t.backups {
+		ahead += oneIf(counts(other) && (other.match > b.match || other.match == b.match && other.seat < b.seat))
+	}
+	// While members change, a commit takes the quorums of both the old and the new.
+	return t.n.now > t.stalled.since+overdue && counts(b) && (ahead < t.g.size()/2 || len(t.g.members.outgoing) > 0)
+}
+
+// A stall is since when the log has been seen to be committed only up to an index.
+type stall struct {
+	at    uint64
+	since int64
 }
 
 // famine is what the backups have long said of their disks.
@@ -117,7 +141,8 @@ func oneIf(so bool) int {
 // the mail alone: here a large window would hold up the very one that tells the machine to shrink.
 func (g *group) trickles(m *raftMessage) bool {
 	b := &g.berth
-	if !g.isCramped() || m.commit > g.store.Log.LastIndex() || g.n.now < b.trickleAt || b.room.exhausted() {
+	isNeeded := m.commit <= g.store.Log.LastIndex() || g.n.now < b.neededUntil
+	if !g.isCramped() || !isNeeded || g.n.now < b.trickleAt || b.room.exhausted() {
 		return false
 	}
 	if b.room.forLogs() > g.n.cfg.LogSpace/2 {

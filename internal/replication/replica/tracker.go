@@ -96,6 +96,7 @@ type tracker struct {
 	// sparing says that only the successors need the checkpoint, and logged counts this term's bytes of log: see successor.go.
 	sparing         bool
 	logged, yieldAt int64
+	stalled         stall // see needs
 }
 
 func newTracker(g *group) tracker {

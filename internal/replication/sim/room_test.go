@@ -426,3 +426,36 @@ func TestHeapsOfSeveralHostsDoNotAllTakeTheSameRoom(t *testing.T) {
 		}
 	}
 }
+
+// Heaps of every size, from those that any disk saves to those that none does, take streams while seats restart.
+func TestLogsAndHeapsFillNoDiskOfManyHosts(t *testing.T) {
+	t.Parallel()
+	eachSeedAtOnce(t, 4, func(t *testing.T, seed uint64) {
+		random, hosts := rand.New(rand.NewPCG(seed, 0)), 3+int(seed%3)
+		c := beginCramped(t, sim.Options{Seed: seed, Capacity: 48 * mib, Hosts: hosts, Failures: 1 + hosts/5, Lossy: seed%2 == 0, Patience: 10 * time.Minute})
+		for host := range hosts {
+			c.Occupy(host, int64(random.IntN(3))*8*mib)
+		}
+		job := toy.Job{Pages: 1, Cargo: make([]byte, 32<<10)}.Encode()
+		for kernel, client := range c.clients[:4] {
+			c.grow((1+random.IntN(20))*mib, kernel)
+			client.OnMessage = func([]byte) { client.Send(job) }
+		}
+		for _, client := range c.clients[:4] {
+			client.Send(job)
+		}
+		for range 4 {
+			c.must(c.RunFor(time.Duration(random.IntN(3000)) * time.Millisecond))
+			id := c.Layout().Seats(random.IntN(4))[random.IntN(3)]
+			c.Kill(id)
+			c.Restart(id)
+		}
+		freed := 0
+		for _, client := range c.clients[:4] {
+			client.OnMessage = func([]byte) { freed++ }
+			client.Send(toy.Job{}.Encode())
+		}
+		c.must(c.RunUntil(func() bool { return freed == 2*4 }))
+		c.unharmed()
+	})
+}
