@@ -310,3 +310,4 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N124 | a test accepted mode 2555 for 555 in every case | fixed: only below a set-gid directory |
 | N112 | promises that were narrowed with no word | those that still hold have their line under 0.4.0 in CHANGELOG.md |
 | N123 | the recorder no longer judged that both versions of a conflict are kept | fixed: experiments/recorder is the stricter one that a model wrote to test c3ad71be. At dd95783c it made 25,547 assertions under 123 faults, and only ra6 failed |
+| N60 | A process with no room for four copies is killed | On three hosts or more it now needs [two on each disk](bugs/ma3-five-seats-need-six-copies.md). One host, and the `SIGBUS`, were not tried |

@@ -16,9 +16,14 @@ A seat that joins keeps its old log until it has fetched the new one. That is th
 **A wrong guess.** At first the backups set the pace, as they had for an offer with no room. The script passed, but the guest crawled and was never killed: each window of 1 MiB cost 18 s, the word to shrink queued behind them,
 and a leader that waits for a commit does not try its checkpoint. Now the backups name a pace, and the leader holds back only the mail. The guest ends with the documented message after 5 s.
 
-**Test.** `TestALogThatCannotBeCutFillsNoOtherDisk`, `TestLargeWindowsDoNotHoldUpTheWordToShrink` and `TestCrampedBackupsStartAgain` in replication/sim.
+**Another.** A cramped backup took only entries that had yet to commit. If the backup that had made the last commits then restarted, the other was behind, and refused everything for good: 5 seeds of 12 hung so.
+Now a leader whose commits have stopped tells the voters that lack least that it needs them.
+
+**Test.** `TestLogsAndHeapsFillNoDiskOfManyHosts`, `TestALogThatCannotBeCutFillsNoOtherDisk`, `TestLargeWindowsDoNotHoldUpTheWordToShrink` and `TestCrampedBackupsStartAgain` in replication/sim.
 
 **Cost.** One more `statfs` for each checkpoint that a backup copies, and up to ten a second while its log is long and its leader on another host. The frame that tells of starvation has two more fields.
 One small disk of three stays `catching up` for as long as the guest lives, where it used to fail.
 
-**Not mended.** A seat still needs room to write its logs again when it starts. Another program can take that room, and so can hours of the trickle where no kill makes the machine smaller. The instance then waits, and says how much it needs.
+**Not mended.** A seat still needs room to write its logs again when it starts, and otherwise waits and says how much. Another program can take that room. So can the chip itself, where a machine does not shrink when it is told to:
+by the trickle, or by the garbage that a journal keeps of a log which it has fetched anew. With four such machines and four restarts on disks of 32 to 48 MiB, seeds 4, 43, 45 and 109 of the first 120 of that test end with a seat that has no room. Only the first was traced.
+It was not shown on the real programs, in two runs of ten and twelve streaming guests on disks of 300 MiB, one of them with a restart. The cure is a start that does not write the logs again.

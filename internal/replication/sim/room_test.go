@@ -427,7 +427,8 @@ func TestHeapsOfSeveralHostsDoNotAllTakeTheSameRoom(t *testing.T) {
 	}
 }
 
-// Heaps of every size, from those that any disk saves to those that none does, take streams while seats restart.
+// Heaps of every size, from those that any disk saves to those that none does, take streams while seats restart. Unlike kernels, these
+// machines do not shrink when they are told to. So about one further seed in thirty fails, for a seat that has no room to start again: 4 is the first.
 func TestLogsAndHeapsFillNoDiskOfManyHosts(t *testing.T) {
 	t.Parallel()
 	eachSeedAtOnce(t, 4, func(t *testing.T, seed uint64) {
