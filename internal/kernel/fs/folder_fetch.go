@@ -31,9 +31,11 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	}
 	// A store through a mapping of the host's may change nothing but the bytes.
 	same := file.seen.Version == stat.Version && (stat.Content == file.content || stat.Content == image.Hash{} || file.content == image.Hash{})
+	same = same && !(stat.Silence == foldermsg.OtherBytes && stat.Content == image.Hash{})
 	same = same && !(file.sharing.presumed && (stat.Content != image.Hash{} || g.isIn(f, file)))
-	shifted := stat.Shift != file.shift
-	unchanged := same && !shifted && file.mode == stat.Mode && file.links == stat.Links
+	// Two servers may make up one version for different extended attributes.
+	redated := stat.Shift != file.shift || stat.Silence != 0 && file.news.folder != f.number
+	unchanged := same && !redated && file.mode == stat.Mode && file.links == stat.Links
 	// The bytes of a file with no name may be the chip's last copy, so a new ctime alone does not drop them.
 	same = same || stat.Content == image.Hash{} && !hasOtherBytes(file.seen.Version, stat.Version) && g.hasLeft(name) && !g.isInSomeFolder(file)
 	if lags := !same && file.isRegular(); lags != file.lags {
@@ -63,10 +65,11 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	if in := part.Of(n).inodes.Get(name); unchanged && in != nil && in.Size == stat.Size && in.Holes == stat.Holes && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
 		in.takeContent(n, name, stat)
 		file.content, file.pack = stat.Content, stat.Pack
+		g.noteBytesFrom(n, f, name, file)
 		return
 	}
 	e := &refresh{Inode: name, Volume: f.volume(), Stat: *stat, Same: same, Dated: stat.Version != file.seen.Version, Flushes: file.flushes}
-	e.Presumed, e.Dated = same && (e.Dated || file.sharing.presumed), e.Dated || shifted
+	e.Presumed, e.Dated = same && (e.Dated || file.sharing.presumed || stat.Silence == foldermsg.OtherBytes), e.Dated || redated
 	round.Ask(t, name.Home, &update{File: Ref{f.volume(), name}, Edit: e})
 }
 
@@ -269,7 +272,10 @@ func (r refreshed) Install(n *node.Node) {
 	case dated: // Linux tells no directory of a new count of links
 		tellWatchers(n, []event{{File: liveKey(r.Inode), Mask: abi.IN_ATTRIB}})
 	}
-	if was != now || r.Stat.Content != (image.Hash{}) {
+	if r.Stat.Content != file.content && r.Stat.Content != (image.Hash{}) {
+		g.noteBytesFrom(n, f, r.Inode, file)
+	}
+	if was != now || r.Stat.Content != (image.Hash{}) || r.Stat.Silence == foldermsg.OtherBytes {
 		file.content, file.pack = r.Stat.Content, r.Stat.Pack
 	}
 	file.seen.Version, file.mode, file.sharing.behind, file.sharing.presumed = now, r.Stat.Mode, false, r.Presumed

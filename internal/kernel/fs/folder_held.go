@@ -195,6 +195,8 @@ type holder struct {
 	question *question
 	// awaited says that a call waits for it. It may be done and not answered, if the server has gone.
 	awaited, done, answered bool
+	// compares says that it tells of bytes which the chip has from another folder.
+	compares bool
 	// mayLinger is as in the answer.
 	mayLinger bool
 	// unheld are those of its files that the server could not hold.
@@ -234,6 +236,7 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 		if err != nil {
 			return nil, g.changed.Wait(t)
 		}
+		g.introduceBytes(f, m.Open)
 		h.question = g.ask(t.Node, f, f.top, func(number uint64) any {
 			m.Question = number
 			return m

@@ -392,6 +392,9 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 		if file.overtaken = file.overtaken && !op.IsOfBytes(); op.IsOfBytes() || unseen {
 			file.content, file.pack = image.Hash{}, foldermsg.Pack{}
 		}
+		if result.Doubtful {
+			g.noteBytesFrom(n, f, name, file)
+		}
 	}
 	g.afterChanges(n, f, name, file)
 }

@@ -72,6 +72,8 @@ type hostFile struct {
 	// moving counts the changes of its names that are on their way to the host, and have yet to happen on the chip. Meanwhile it has no path.
 	moving int32
 	news   newsOrder
+	// newTo are the folders whose servers have yet to be told which bytes the chip has: see folder_overlap.go.
+	newTo []uint32
 	// opens has the last of each mount.
 	opens   []mountRead
 	sharing sharing

@@ -78,7 +78,8 @@ func (r *retention) remove(file node.Name) {
 // mayOffer reports whether nothing is being done to a file, and the chip has its bytes if it is a regular one.
 func (g *gateway) mayOffer(n *node.Node, f *folder, name node.Name) bool {
 	file := g.files.Look(name)
-	if file == nil || f.retention.has(name) || n.Now() < file.offerAfter || len(file.names) != 1 || file.seen.ID == (foldermsg.FileID{}) {
+	if file == nil || f.retention.has(name) || n.Now() < file.offerAfter || len(file.names) != 1 || file.seen.ID == (foldermsg.FileID{}) ||
+		slices.Contains(file.newTo, f.number) {
 		return false
 	}
 	isCached := file.isRegular() && file.links == 1 && file.refusal == 0 && (file.content != image.Hash{} || file.flushes > 0 || file.seen.Version.Size == 0)

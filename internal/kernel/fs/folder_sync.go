@@ -334,6 +334,7 @@ func (c *hostCheck) step(t *node.Task, f *folder) (checked foldermsg.Checked, _ 
 // A followUp comes after the answer to a Check or a Lock. It waits for the questions that what the server has reported has led to.
 type followUp struct {
 	stage    int
+	holders  []*holder
 	listers  []*lister
 	fetchers []*fetcher
 }
@@ -347,15 +348,22 @@ func (w *followUp) step(t *node.Task, f *folder) error {
 
 // awaitQuestions is step without the wait for a catchUp.
 func (w *followUp) awaitQuestions(t *node.Task, f *folder) error {
-	changed := &gatewayPart.Of(t.Node).changed
+	g := gatewayPart.Of(t.Node)
+	changed := &g.changed
 	if w.stage == 0 {
-		w.stage, w.listers = 1, inOrder(f.listers)
+		w.stage, w.holders = 1, g.beginComparing(t.Node, f)
 	}
-	if w.stage == 1 && f.tracing > 0 || slices.ContainsFunc(w.listers, (*lister).isUnderWay) {
+	if slices.ContainsFunc(w.holders, (*holder).isDue) {
 		return changed.Wait(t)
 	}
 	if w.stage == 1 {
-		w.stage, w.fetchers = 2, inOrder(f.fetchers)
+		w.stage, w.holders, w.listers = 2, nil, inOrder(f.listers)
+	}
+	if w.stage == 2 && f.tracing > 0 || slices.ContainsFunc(w.listers, (*lister).isUnderWay) {
+		return changed.Wait(t)
+	}
+	if w.stage == 2 {
+		w.stage, w.fetchers = 3, inOrder(f.fetchers)
 	}
 	if slices.ContainsFunc(w.fetchers, func(r *fetcher) bool { return r.forOpenFile && !r.done }) {
 		return changed.Wait(t)

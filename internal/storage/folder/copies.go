@@ -99,6 +99,7 @@ func (a *attempt) noteWritten(before, now status, known bool) {
 	doubtful := a.shared || isCoarse(now.version) || undated && a.view != nil || old.version == before.version && old.mayDiffer()
 	if known {
 		a.copies[now.id] = fileCopy{version: now.version, doubtful: doubtful, shared: a.shared}
+		a.result.Doubtful = doubtful
 	} else {
 		a.copies[now.id] = fileCopy{unseen: unseenEdit{a.editedAt(before), now.version}}
 	}
@@ -110,6 +111,16 @@ func (s *server) versionOf(st status) foldermsg.Version {
 		st.version.Ctime -= c.silentChanges % (silentVersions - 1)
 	}
 	return st.version
+}
+
+func (s *server) silenceOf(st status) foldermsg.Silence {
+	switch c := s.copies[st.id]; {
+	case c.version != st.version || c.silentChanges == 0:
+		return 0
+	case c.outdated:
+		return foldermsg.OtherBytes
+	}
+	return foldermsg.MadeUp
 }
 
 // unlistedVersion is one that versionOf never gives. A chip that has it from a Result takes the file anew from the Listing that follows.
@@ -220,23 +231,16 @@ func (s *server) rereadOpen(f file, c fileCopy) error {
 func (s *server) adoptCopies(ctx context.Context, open []foldermsg.Target) error {
 	var looks []look
 	for _, t := range open {
-		if t.Follows || t.Content == (image.Hash{}) && !t.Written || s.copies[t.Seen.ID].version == t.Seen.Version {
+		if t.Follows || t.Content == (image.Hash{}) && !t.Written || s.copies[t.Seen.ID].isChips(t) {
 			continue
 		}
 		f, name, err := s.find(t)
 		if err != nil {
 			continue
 		}
-		if d := s.dirs[name.dir]; d != nil && f.isRegular() && f.version == t.Seen.Version && s.copies[f.id].version != f.version {
-			written := hasOtherWriter(f)
-			if written {
-				s.watcher.noteWriter(name)
-			}
-			if written || t.Content != (image.Hash{}) || isCoarse(f.version) {
-				s.copies[f.id] = fileCopy{version: f.version, content: t.Content, storedCopy: storedCopy{pack: t.Pack}, doubtful: true}
-				s.noteUse(name)
-				looks = append(looks, look{d, scope{names: []string{name.name}, rereadUpTo: anySize}})
-			}
+		if f.isRegular() && isToldAs(f.version, t.Seen.Version) && !s.copies[f.id].isChips(t) && s.adoptCopy(t, f, name) && s.dirs[name.dir] != nil {
+			s.noteUse(name)
+			looks = append(looks, look{s.dirs[name.dir], scope{names: []string{name.name}, rereadUpTo: anySize}})
 		}
 		f.close()
 	}
@@ -244,6 +248,36 @@ func (s *server) adoptCopies(ctx context.Context, open []foldermsg.Target) error
 		return nil
 	}
 	return s.report(ctx, looks)
+}
+
+// isChips reports whether a record is of the bytes that the chip has, by a Target of a Hold.
+func (c fileCopy) isChips(t foldermsg.Target) bool {
+	if t.Content != (image.Hash{}) {
+		return isToldAs(c.version, t.Seen.Version) && c.content == t.Content
+	}
+	return isToldAs(c.version, t.Seen.Version) && !t.Elsewhere
+}
+
+// adoptCopy reports whether the file is to be compared with the chip's bytes.
+func (s *server) adoptCopy(t foldermsg.Target, f file, name event) bool {
+	written := hasOtherWriter(f)
+	if written && s.dirs[name.dir] != nil {
+		s.watcher.noteWriter(name)
+	} else if !written && t.Content == (image.Hash{}) && !isCoarse(f.version) && s.copies[f.id].version != f.version {
+		return false
+	}
+	c := fileCopy{version: f.version, content: t.Content, storedCopy: storedCopy{pack: t.Pack}, doubtful: true}
+	if old := s.copies[f.id]; old.version == f.version {
+		c.silentChanges = old.silentChanges
+		if old.content != (image.Hash{}) { // the chip may yet take those bytes, so neither will do to compare with
+			c.content, c.storedCopy = image.Hash{}, storedCopy{}
+		}
+		delete(s.views, s.chipID(f.status))
+	} else if t.Elsewhere {
+		delete(s.views, s.chipID(f.status))
+	}
+	s.copies[f.id] = c
+	return true
 }
 
 // anyDoubt has a doubtful file of any size read again. Unlike anySize, it has no lost copy restored.
@@ -465,6 +499,12 @@ func (s *server) endHolds() {
 	}
 	clear(s.secured)
 	s.config.Contents.CutHold()()
+}
+
+// forgetCopy is for a file that has no name and is not held. Another may get its id.
+func (s *server) forgetCopy(id foldermsg.FileID) {
+	delete(s.copies, id)
+	delete(s.views, id)
 }
 
 // forgetOldCopies drops those of files that have gone, once they may be half of all. It is for a folder that no process uses.

@@ -13,7 +13,7 @@ import (
 // describe completes the status of a name in a directory. The name "" is dir itself, of any type.
 func (s *server) describe(dir int, name string, st status) (_ foldermsg.Stat, err error) {
 	described := foldermsg.Stat{
-		ID: s.chipID(st), Version: s.versionOf(st), Mode: st.mode, Links: st.links, Size: st.size(),
+		ID: s.chipID(st), Version: s.versionOf(st), Silence: s.silenceOf(st), Mode: st.mode, Links: st.links, Size: st.size(),
 		Atime: s.clock.toChip(st.atime), Mtime: s.clock.toChip(st.version.Mtime), Ctime: s.clock.momentToChip(st.version.Ctime),
 		Shift: s.clock.shiftOf(st.version.Mtime), Far: st.far, Foreign: st.uid != self().uid && !self().privileged,
 		Device: s.shownDevice(st), Rdev: st.rdev,

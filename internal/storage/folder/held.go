@@ -28,6 +28,11 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 			s.keepFoothold(held.fd, ".")
 		}
 		atOnce = atOnce || held != nil && s.mustCloseAtOnce(held)
+		if held != nil && s.unlinked[held.id] != (foldermsg.Version{}) {
+			if st, err := s.systems.stat(held.fd, ""); err == nil && st.links == 0 {
+				s.forgetCopy(held.id)
+			}
+		}
 		s.handles.release(handle)
 	}
 	s.follow(m)

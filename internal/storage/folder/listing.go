@@ -274,7 +274,7 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 	if st.isRegular() && st.size() <= sc.rereadUpTo {
 		// One file's error is not its directory's. It is fetched anew, and only a job that wants it gets the error.
 		if err := s.reread(place{dir: dir, name: name, found: st}); err != nil {
-			s.copies[st.id] = fileCopy{version: st.version, silentChanges: s.copies[st.id].silentChanges + 1}
+			s.copies[st.id] = s.copies[st.id].outdatedSilently()
 		}
 	}
 	if sc.rereadUpTo == anySize {

@@ -166,16 +166,17 @@ func (a *attempt) letGo(t foldermsg.Target, st status) {
 	}
 }
 
-// destroyed forgets a file that has lost a name, if that was its last.
-func (a *attempt) destroyed(st status) {
+// destroyed forgets a file that has lost a name, if that was its last. The bytes of one that is held can still change.
+func (a *attempt) destroyed(st status, held bool) {
 	if st.isDir() || st.links == 1 {
 		a.dirty.remove(st)
-		delete(a.copies, st.id)
+		if !held {
+			a.forgetCopy(st.id)
+		}
 		delete(a.xattrs, a.chipID(st))
 		delete(a.lastNames, st.id)
 		delete(a.kinships, st.id)
 		delete(a.copyUps, st.id)
-		delete(a.views, st.id)
 		delete(a.unlinked, st.id)
 		delete(a.dirs, st.id)
 		delete(a.paths, st.id)
@@ -411,7 +412,7 @@ func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, 
 	if err := call(); err != nil {
 		return err
 	}
-	a.destroyed(p.found)
+	a.destroyed(p.found, survivor.exists())
 	a.result.TookLast = p.found.links == 1 && a.isExpected(t, p.found)
 	if !p.found.isDir() && p.found.links > 1 {
 		state.ID = p.found.id
@@ -419,8 +420,8 @@ func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, 
 	if survivor.exists() {
 		now, err := a.systems.stat(survivor.fd, "")
 		if err == nil && sameWrites(now.version, p.found.version) {
+			a.keepCopy(p.found, now)
 			if a.unlinked[now.id] = now.version; p.found.links > 1 {
-				a.keepCopy(p.found, now)
 				*state = a.stateOf(now)
 			}
 		}

@@ -111,3 +111,29 @@ func TestAnEditOfALargeFileIsSeenUnderItsNewName(t *testing.T) {
 		g.news()
 	}
 }
+
+func TestAnEditInTheSecondOfAJobsRemovalIsSeen(t *testing.T) {
+	g := newGateway(t, ":")
+	g.dir = disktest.Coarse(t)
+	g.serve().list(".")
+	create := g.creating("a", unix.S_IFREG|0o644)
+	g.succeed(create)
+	left := g.after(writing(foldermsg.Write, following(create), 0, "jjj"))
+	ask[foldermsg.Held](g, foldermsg.Hold{Question: 1, Open: []foldermsg.Target{left}})
+	f, err := os.OpenFile(g.dir+"/a", os.O_WRONLY, 0)
+	g.check(err)
+	defer f.Close()
+	g.succeed(&foldermsg.Change{Op: foldermsg.Remove, File: left})
+	_, err = f.WriteString("h")
+	g.check(err)
+	g.check(unix.UtimesNano("/proc/self/fd/"+strconv.Itoa(int(f.Fd())), []unix.Timespec{{}, unix.NsecToTimespec(left.Seen.Version.Mtime)}))
+	g.toServer <- foldermsg.Check{Question: 2}
+	for told := false; !told; {
+		switch m := g.receive().(type) {
+		case foldermsg.Written:
+			told = m.Silent || m.Stat.Version != left.Seen.Version // as when a second has ended
+		case foldermsg.Checked:
+			t.Fatal("the edit is not reported")
+		}
+	}
+}

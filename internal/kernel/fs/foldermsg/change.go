@@ -38,7 +38,8 @@ type Target struct {
 	Seen   State
 	// Follows says that an earlier change of the file had no Result yet. What that gave for it stands in the place of Seen.
 	Follows bool
-	// Elsewhere says that the file's last change went through another folder, whose server made it.
+	// Elsewhere says that the file's last change went through another folder, whose server made it. In a Hold it says that the
+	// chip has its bytes from there, and has not told this server of them before.
 	Elsewhere bool
 	// Written says that jobs have changed the file, so the chip may have its bytes and no Content.
 	Written bool
@@ -220,6 +221,8 @@ type Result struct {
 	TookLast bool `json:",omitzero"`
 	// Rivalled says that a program on the host had File open for writing.
 	Rivalled bool `json:",omitzero"`
+	// Doubtful says that the host may change the bytes which this has left in File, and keep its version.
+	Doubtful bool `json:",omitzero"`
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
 	Mirrored bool `json:",omitzero"`
 	// Users are those of the file whose last name a Remove or a Rename has taken.

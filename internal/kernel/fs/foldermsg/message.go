@@ -42,6 +42,7 @@ type Version struct{ Size, Mtime, Ctime int64 }
 type Stat struct {
 	ID      FileID
 	Version Version
+	Silence Silence
 	// Mode has the type too.
 	Mode, Links               uint32
 	Size, Atime, Mtime, Ctime int64
@@ -71,6 +72,17 @@ type Stat struct {
 	Holes int64
 	Gaps  Gaps
 }
+
+// A Silence says that a server has made up a Version, for a change that has left the host's alone. Each server counts those by itself,
+// so the chip may have the same from another.
+type Silence uint8
+
+const (
+	// MadeUp says no more than that.
+	MadeUp Silence = iota + 1
+	// OtherBytes says too that the server vouches for no bytes which the chip has.
+	OtherBytes
+)
 
 // Traits belong to one name of a file, and its other names may have others.
 type Traits uint8
