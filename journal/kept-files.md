@@ -22,3 +22,13 @@ It has a keeper for each folder, which listens beside the ledger as that of [the
 - **The look for a file's users,** which would find the keeper in `/proc`, and passes over it.
 
 The process is named after the ledgers' folder. It was first named after the state folder, by which scripts find and await a host's processes.
+
+## The cost
+On three kernels and three cores of a busy machine, the two binaries in turn, three times. The noise is greater than any difference.
+
+| | 34875b96 | now |
+|---|--:|--:|
+| 2,000 files made, written and removed | 7.7 to 9.4 s | 5.2 to 8.4 s |
+| 40 jobs that each open one file | 2.0 to 2.3 s | 2.0 to 3.2 s |
+
+The process has about 8 MB of its own.

@@ -273,7 +273,7 @@ These were seen or suspected by the models that made and tested it:
 - One LLVM tree on 16 real hosts had 0 to 32 take-overs with no fault made.
 - `outlookForOutside` may pile up blocked threads while reads of the state folder's disk hang.
 - An `O_TMPFILE` can be linked again after the host has removed its name, where Linux gives `ENOENT`.
-- `Drain` has no bound, and the server's `noteRest` still costs the square of the files that have moved.
+- `Drain` has no bound.
 - Not tried: a bind mount that races a posted unlink; gleaning while memory is short; dealing to a seat that lacks memory; rot during a replay.
 
 ## The known limits of 0.4.0
@@ -299,3 +299,4 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N41 | A removed open file gives `ESTALE` or 125 after a lost server | Fixed likewise ([ra5](bugs/ra5-file-that-was-only-read-fails-the-job.md)) |
 | N51 | `EIO` for a sound file as the hosts' disks go | Fixed ([ra8](bugs/ra8-connect-job-gets-eio-as-the-hosts-disks-go.md)) |
 | N53 | A killed server makes conflicts of writes to different bytes | Fixed, but for a death in the middle of a write ([ra7](bugs/ra7-writers-of-different-bytes-fail-through-a-killed-server.md)) |
+| N52 | A `mkdir` gave `EIO` while the host's `openat` failed | One way is fixed: the directory had been made, and the server's open of it failed ([N52](bugs/N52-a-mkdir-that-was-made-failed.md)). A failure on the way to it is the host's own error, and is passed on |

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"rookery/internal/harness/need"
 )
 
 // The filler takes the last block. It is removed once the job has been seen to wait.
@@ -69,4 +71,17 @@ func TestNoCallLosesARaceWithTheHost(t *testing.T) {
 		resume()
 		expect(t, "the errors", sh.done(), "ready\n")
 	})
+}
+
+// The server's look at what it has made fails.
+func TestAMkdirThatWasMadeDoesNotFail(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "strace")
+	if err := exec.Command("strace", "-o", os.DevNull, "true").Run(); err != nil {
+		t.Skip("strace does not work here: ", err)
+	}
+	dir, trace := t.TempDir(), t.TempDir()+"/trace"
+	job := temporaryMachine(t).command(t, "mkdir new", "--dir", dir)
+	run(t, exec.CommandContext(within(t, 1), "strace", append([]string{"-f", "-b", "execve", "-o", trace, "-P", "new", "-e", "trace=openat", "-e", "inject=openat:error=EIO"}, job.Args...)...))
+	onHost(t, dir, "test -d new; grep -q INJECTED "+trace)
 }

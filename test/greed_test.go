@@ -319,7 +319,8 @@ func TestAHostsOwnFoldersLeaveSomethingForTheLogs(t *testing.T) {
 				trap '"$0" down --state disk/chip' EXIT
 				"$0" up --state disk/chip --kernels 3; ` + putOffCensuses + `
 				taken=0
-				while ` + c.fill + `; "$0" exec --state disk/chip --dir job cat $(ls job) >read 2>said; do cat job/* | cmp - read; taken=$((taken+1)); done
+				while ` + c.fill + `; "$0" exec --state disk/chip --dir job cat $(ls job) >read 2>said || { status=$?; false; }; do cat job/* | cmp - read; taken=$((taken+1)); done
+				test $status = 125 || echo the status is $status
 				grep -o -m 1 "is full" said || cat said
 				test $taken -ge 4 || echo only $taken folders were taken
 				test $(df -k --output=` + c.column + ` disk | tail -1) -ge ` + c.least + ` || echo too little is left`

@@ -10,6 +10,6 @@
 
 **Tests** `TestALargeViewOutlastsItsServer`, `TestOneVersionOfTheHostsIsKeptOnce`.
 
-**Cost** Writes in place go to the ledger too, until a view has 64 MiB.
+**Cost** Writes in place go to the ledger too, until a view has 64 MiB. A job that rewrites 48 MiB in place took 1.0 to 1.5 s, against 0.8 to 1.7 s, in three runs on a busy machine.
 
 **What is left** A server that dies between its record of a write and the write: see [cf2](cf2-a-new-server-has-no-view.md).

@@ -1,6 +1,6 @@
 # ya18: writes to many moved files took quadratic time
 
-**Showed** After the host had moved 1,500 open files to a new directory, a write to each took 77 to 85 s in all. It now takes 9 s, against 0.6 s where they stay.
+**Showed** After the host had moved 1,500 open files to a new directory, a write to each took 77 to 85 s in all. It now takes 2.5 to 3.5 s, against 0.6 s where they stay.
 
 **Found by** a model that tested the unchanged programs before 0.5.0.
 
@@ -12,4 +12,7 @@
 
 **Cost** None.
 
-**What is left** A smaller square. After each report and each fetch the server looks at every held file that is restless (`noteRest`, `noteRestlessBefore`), which is a fifth of the run's CPU time by `perf`.
+**A second square** The first fix left 7 to 10 s. After each report and each fetch the server made a `statx` of every held file that was restless or had been nameless.
+It now remembers that a file is ahead of the chip until the chip is told more, and passes over one that a listing has named since. That alone gave 2.5 to 8 s, and both 2.5 to 3.5 s. `TestAFileThatIsAheadOfTheChipIsNotLookedAtAgain` has the first.
+
+**What is left** Each request still goes through the held files in memory, which is 5% of that run's CPU time.

@@ -73,6 +73,12 @@ func (s *server) placeOfHeld(t foldermsg.Target) (place, error) {
 	return place{dir: f, found: f.status}, err
 }
 
+// isReportedAt reports whether Listings tell of a file by a name.
+func (s *server) isReportedAt(at event, st status) bool {
+	d := s.reliedOn()[at.dir]
+	return d != nil && !d.lost && d.told[at.name].id == s.chipID(st)
+}
+
 // reportNameless tells of the changes and the users of the held files that no Listing tells of.
 func (s *server) reportNameless(ctx context.Context) error {
 	s.noteAllCopiedUp()
@@ -89,8 +95,7 @@ func (s *server) reportNameless(ctx context.Context) error {
 		}
 		was, f := *held, file{fd: held.fd, status: st}
 		path, at := s.presentPath(f)
-		d := s.reliedOn()[at.dir]
-		held.version, held.removed, held.nameless = st.version, st.links == 0, d == nil || d.lost || d.told[at.name].id != s.chipID(st)
+		held.version, held.removed, held.nameless, held.at = st.version, st.links == 0, !s.isReportedAt(at, st), at
 		if st.links == 0 && held.users != foldermsg.NoUsers {
 			held.users = cmp.Or(s.usersOf(handle, f, !was.removed), held.users)
 		}

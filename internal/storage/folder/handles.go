@@ -39,6 +39,7 @@ type heldFile struct {
 	// These are as reportNameless has last found it.
 	version           foldermsg.Version
 	nameless, removed bool
+	at                event
 	users             foldermsg.Users
 	// known is the last version that the chip is sure to have been told of.
 	known   foldermsg.Version

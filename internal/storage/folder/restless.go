@@ -88,7 +88,7 @@ func (s *server) noteRestlessBefore(ctx context.Context, report []foldermsg.List
 		}
 	}
 	for handle, held := range s.handles.open {
-		if (ofChanges || len(unseen) > 0 || held.nameless) && !s.restless[held.id] && s.isRestless(handle, held, written) {
+		if (ofChanges || len(unseen) > 0 || held.nameless && !s.isReportedAt(held.at, held.found)) && !s.restless[held.id] && s.isRestless(handle, held, written) {
 			s.restless[held.id] = true
 		}
 	}
