@@ -12,10 +12,10 @@
 |---|---|
 | Refuse a shared mapping of a file that the host has mapped | It misses a program that comes later, and fails every use in turn |
 | Make the job's lock of being in use exclusive | An idle connection of the host's, as in an editor, would shut the job out |
-| **Transactions take turns** | Chosen. All of 5 such runs were right |
+| **Transactions take turns** | Chosen. All of 9 such runs were right |
 
 **Test** `TestTheHostAndAJobTakeTurnsAtSQLitesIndex`.
 
-**Cost** A writer waits for the other side's readers, as with a rollback journal. Beside the host's writer the job made 39 to 73 transactions, for 5 to 125 before. Among jobs of one server nothing changes.
+**Cost** A writer waits for the other side's readers, as with a rollback journal. Beside the host's writer the job made 39 to 145 transactions, for 5 to 125 before. Among jobs of one server nothing changes.
 
 **Left** It knows SQLite by the file's name and the locks' places. Another program that shares a mapping with no lock, as LMDB's readers do, is not protected.
