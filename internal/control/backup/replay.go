@@ -88,6 +88,7 @@ func beginReplay(ctx context.Context, c *chip.Chip, limits folder.Limits, top *o
 		return nil, err
 	}
 	config.Now, config.Ended = time.Now, func(_ foldermsg.Folder, err error) { r.stop(err) }
+	config.StartFileKeeper, config.OneLink = nil, true // no guest has a file open
 	config.Dial = func(context.Context, foldermsg.Account) (folder.Link, error) {
 		if dialled {
 			return nil, errReplayed

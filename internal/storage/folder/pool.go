@@ -23,8 +23,10 @@ import (
 // Config is what the servers of one process need of their chip.
 type Config struct {
 	// Account is that of the folders which are shared for the first time.
-	Account  foldermsg.Account
-	Dial     func(context.Context, foldermsg.Account) (Link, error)
+	Account foldermsg.Account
+	Dial    func(context.Context, foldermsg.Account) (Link, error)
+	// OneLink says that Dial gives no second, so that nothing is gained by waiting for the ledger.
+	OneLink  bool
 	Contents Contents
 	Own      OwnFolders
 	// Now reads this machine's clock.

@@ -200,7 +200,7 @@ func (s *server) run(ctx context.Context) error {
 		err = s.converse(ctx)
 		failure := s.endSession(ctx, errors.Is(err, ErrExpired))
 		err = cmp.Or(failure, err)
-		if why, is := errors.AsType[LedgerError](err); is && !errors.As(err, new(DiskError)) && !errors.Is(err, errReplaced) {
+		if why, is := errors.AsType[LedgerError](err); is && !s.config.OneLink && !errors.As(err, new(DiskError)) && !errors.Is(err, errReplaced) {
 			if err := s.awaitLedger(ctx, why); err != nil {
 				return err
 			}
@@ -568,7 +568,9 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 		if err == nil {
 			s.ledger, err = openLedger(ctx, dir, m)
 		}
-		if err != nil {
+		if err != nil && m.Term == 1 { // no job has been started, so none waits
+			return errors.New(LedgerError{err}.Error())
+		} else if err != nil {
 			return LedgerError{err}
 		}
 	} else if s.ledger == nil || s.ledger.journal != m.Journal {
