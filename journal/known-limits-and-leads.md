@@ -307,3 +307,4 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N52 | A `mkdir` gave `EIO` while the host's `openat` failed | One way is fixed: the directory had been made, and the server's open of it failed ([N52](bugs/N52-a-mkdir-that-was-made-failed.md)). A failure on the way to it is the host's own error, and is passed on |
 | N124 | a test accepted mode 2555 for 555 in every case | fixed: only below a set-gid directory |
 | N112 | promises that were narrowed with no word | those that still hold have their line under 0.4.0 in CHANGELOG.md |
+| N123 | the recorder no longer judged that both versions of a conflict are kept | fixed: experiments/recorder is the stricter one that a model wrote to test c3ad71be. At dd95783c it made 25,547 assertions under 123 faults, and only ra6 failed |
