@@ -95,22 +95,17 @@ func TestAKeeperOfFilesIsReplacedAndLetsGoAtDown(t *testing.T) {
 
 func TestACopyOfALostFolderWaitsForNoChangeOfNames(t *testing.T) {
 	t.Parallel()
-	m := remoteMachine(t)
-	for _, change := range []string{"rm d/$i/f", "mv d/$i e", "rmdir d/$i/empty"} {
-		t.Run(change, func(t *testing.T) {
-			t.Parallel()
-			dir, saved := folderWith(t, "echo host >log"), t.TempDir()+"/saved"
-			sh := m.shell(t, "--dir", dir)
-			sh.do("mkdir e; echo made >made; for i in $(seq 12); do mkdir -p d/$i/empty; echo $i >d/$i/f; echo $i >>log; done; sync e")
-			sh.send("echo ready; for i in $(seq 12); do " + change + "; sleep 0.2; done; while :; do mv e x; mv x e; done")
-			sh.await("ready")
-			m.pauseServer(sh)
-			m.awaitBlocked(sh)
-			sh.kill()
-			begin(t, m.client(t, false, "cp", m.listing(sh).ID.String()+":.", saved)).ends(125, "/log")
-			expect(t, "what the job has appended", onHost(t, saved, "cat log.rookery-appended"), counted(12))
-			expect(t, "its files", onHost(t, saved, "cat made; find . -name 12 | wc -l"), "made\n1\n")
-			run(t, m.client(t, false, "kill", "--discard", m.listing(sh).ID.String()))
-		})
-	}
+	m, dir, saved := remoteMachine(t), folderWith(t, "echo host >log"), t.TempDir()+"/saved"
+	sh := m.shell(t, "--dir", dir)
+	sh.do("mkdir a b c e; echo made >made; for i in $(seq 12); do echo $i >>log; done; sync e")
+	sh.send(`perl -e 'mkdir "c/d"; for $call ("open F, q(>a/f); unlink q(a/f)", "mkdir q(b/d); rmdir q(b/d)", "rename q(c/d), q(e/d); rename q(e/d), q(c/d)") {
+		for (1..2) { fork or do { eval $call while 1 } } } syswrite STDOUT, "ready\n"; wait'`)
+	sh.await("ready")
+	m.pauseServer(sh)
+	m.awaitBlocked(sh)
+	sh.kill()
+	begin(t, m.client(t, false, "cp", m.listing(sh).ID.String()+":.", saved)).ends(125, "/log")
+	expect(t, "what the job has appended", onHost(t, saved, "cat log.rookery-appended"), counted(12))
+	expect(t, "its files", onHost(t, saved, "cat made; find c e -name d | wc -l"), "made\n1\n")
+	run(t, m.client(t, false, "kill", "--discard", m.listing(sh).ID.String()))
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
+	"time"
 )
 
 // Hold takes a descriptor of a process, so that no signal reaches another that gets its pid later. It refuses 0, which
@@ -34,7 +36,22 @@ func Pause(pid int) (resume func(), _ error) {
 	if err != nil {
 		return func() {}, err
 	}
-	return func() { _ = p.Signal(syscall.SIGCONT) }, p.Signal(syscall.SIGSTOP)
+	err = p.Signal(syscall.SIGSTOP)
+	// Linux gives the signal to one thread, and the others run on while that waits for a disk or a core. One may wait for good.
+	for end := time.Now().Add(2 * time.Second); err == nil && hasLiveThread(pid) && time.Now().Before(end); {
+		time.Sleep(time.Millisecond)
+	}
+	return func() { _ = p.Signal(syscall.SIGCONT) }, err
+}
+
+// hasLiveThread reports whether one has neither stopped nor ended.
+func hasLiveThread(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	return slices.ContainsFunc(threads, func(thread string) bool {
+		stat, _ := os.ReadFile(thread) // or else it has ended
+		state := bytes.LastIndexByte(stat, ')') + 2
+		return state < len(stat) && !bytes.ContainsAny(stat[state:state+1], "TtZX")
+	})
 }
 
 // SignalGroup signals the group that a child of the caller's leads. Its id is not reused until the child has been waited for.
