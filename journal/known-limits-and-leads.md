@@ -294,6 +294,9 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N85 | A revoked key works again after a restore | Not tried. With every store put back or new, nothing that is left knows of the revocation |
 | sa9 | The host appends inside one write of over 16 MiB | The status is now 125. The parts are not gathered ([sa9](bugs/sa9-hosts-append-lands-inside-a-jobs-record.md)) |
 | of8 | On overlayfs with no inotify, a reader misses writes | Fixed ([of8](bugs/of8-on-overlayfs-a-reader-missed-writes.md)) |
+| N16 | A log that is cut short after a crash passes for torn | [Fixed](bugs/N16-logs-that-are-cut-after-a-crash.md), but for `durability = "crash"` |
+| N15 | Two old disks lose confirmed calls | The notes that expose them after a loss of power are [synced](bugs/N15-notes-are-lost-with-the-power.md). The rest [has no fix](bugs/k12-two-old-disks.md) |
+| N17 | Until a restored chip is `up`, a disk of the abandoned history is believed | Not fixed, and not run again. A restored folder can be told by its birth, but so can an old copy. If most folders being copies began a new history, two old disks would discard what the good third has, which a recovery now keeps. Only an operator knows which is meant, so it takes a new command |
 | N37 | A hidden reader of stdin gets the job's bytes (125) | Tried and failed: the exact fix costs 1.2 ms a read, and fails a fault test even on idle cores ([the figures](another-reader-of-stdin.md#why-a-hidden-reader-stays-a-known-issue)). It does not end va16 |
 | N34 | A replay overwrites an unseen program's zeros, with status 0 | Tried and failed: 125 there fails plain losses of power ([s12](bugs/s12-replay-undoes-the-hosts-edit.md)) |
 | N55 | A lease fails the host's non-blocking `open` | Tried and failed: to assume a writer breaks merging and caching ([aq7](bugs/aq7-hosts-nonblocking-open-fails.md)) |
@@ -307,4 +310,6 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N52 | A `mkdir` gave `EIO` while the host's `openat` failed | One way is fixed: the directory had been made, and the server's open of it failed ([N52](bugs/N52-a-mkdir-that-was-made-failed.md)). A failure on the way to it is the host's own error, and is passed on |
 | N124 | a test accepted mode 2555 for 555 in every case | fixed: only below a set-gid directory |
 | N112 | promises that were narrowed with no word | those that still hold have their line under 0.4.0 in CHANGELOG.md |
+| N100 | A folder's outputs and names count as memory, so a large build gets `ENOSPC` | Fixed: outputs go to the disk, and the cache [gives way](a-folders-cache-asks-first.md). The store still keeps each version that was read |
+| lead | Hard links on many kernels pass `--host-memory` | Fixed: further names count, and ask for room ([xa5](bugs/xa5-files-were-refused-with-memory-free.md)) |
 | N123 | the recorder no longer judged that both versions of a conflict are kept | fixed: experiments/recorder is the stricter one that a model wrote to test c3ad71be. At dd95783c it made 25,547 assertions under 123 faults, and only ra6 failed |
