@@ -1,6 +1,6 @@
 # Who is killed, while hosts change
 
-The steps say what is built of this design. It came from reading the code of c3ad71be and the reports below, and from [a model](../spec/promises/model.go). No option has been timed.
+The steps say what is built of this design. It came from reading the code of c3ad71be and the reports below, and from [a model](../spec/promises/model.go). No option that lost has been timed.
 
 ## The problem
 Models that tested c3ad71be found sixteen ways in which a guest dies, or waits for good, for memory or disk that it had a right to. Nine need no fault.
@@ -86,6 +86,16 @@ Both exist now, and already guard a kernel whose instance alone has died, which 
 - A hog gets the whole pool and up to a margin on each kernel, where it got seven eighths.
 - A kernel in debt gets a margin at a time, each for three passes through its pool, in which all drop their copies. A refusal takes three passes too, where it took two.
 
+Measured once each, on five cores of a busy machine, with 4 kernels, `--host-memory 512m` and no disk for pages:
+
+| | before | after |
+|---|--:|--:|
+| a hog is killed at, of 300 MiB | 271 | 309 |
+| the host's peak then, in MiB | 350 | 403 |
+| a process of 294 MiB | is killed | lives |
+
+On 8 kernels, 24 small compiles took 1.1 to 1.7 s beside a job with a limit that held 50 to 92% of the pool, and 1.3 and 3.4 s beside one that held 99%. The build was not timed: only a kernel that is short does more.
+
 ## Which part ends which bug
 | bug | what happens | part | step |
 |---|---|---|--:|
@@ -143,6 +153,7 @@ It takes a kernel's knowledge of the others as instant, and has no files, no eig
 - a hog that is older than all the changes, and one that is newer;
 - in every other seed, instances that fail, and the rest of `Chaos`.
 
+Seeds 1 to 400 pass. Three wrong variants that were tried by editing the code each fail it or its scripts within ten seeds: no limits, one cohort, and no earlier pools.
 Every job must end well and find its bytes, both hogs must be killed, and in the end no debt is left and each pool has just its shares. A load fits by construction, so there is no run without faults to compare with.
 That was wrong at first: in 1 seed of about 60, a job forked after a move, and its child brought a second copy of the heap, as it would with no change. So jobs fork only before they move.
 `TestPromisesAreKept`, `TestIdleJobsHoldUpNobody` and `TestAHostThatCanTakeNoMorePagesBrakes` are fixed scripts on the same harness.
