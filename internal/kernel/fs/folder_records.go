@@ -11,6 +11,7 @@ import (
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 	"rookery/internal/storage/image"
 )
 
@@ -72,6 +73,8 @@ type hostFile struct {
 	// moving counts the changes of its names that are on their way to the host, and have yet to happen on the chip. Meanwhile it has no path.
 	moving int32
 	news   newsOrder
+	// newTo are the folders whose servers have yet to be told which bytes the chip has: see folder_overlap.go.
+	newTo []uint32
 	// opens has the last of each mount.
 	opens   []mountRead
 	sharing sharing
@@ -217,6 +220,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 	in.live.neverFetched = in.Unfetched
 	s.inodes.Set(name, in)
 	s.cached++
+	vm.Of(n).AddOverhead(overheadOf(stat.Mode))
 	return name
 }
 
