@@ -16,5 +16,6 @@
 
 **Test.** `TestAJobsConnectionsShareOneWindow`. The reproducers show 66 MiB in the instances, for over 2,000, and 23 MiB in the client, for 1,300.
 
-**Cost.** One more message from the gateway for each exchange of 2 KiB or more. Beside hundreds of stalled connections, another of that job moves a few KiB for each round trip. A job on many kernels has a window on each.
+**Cost.** One more message from the gateway for each exchange of 2 KiB or more. Beside hundreds of stalled connections, another of that job moves a few KiB for each round trip: beside 100, 7 to 13 MB/s for 120 to 400 (kd3, on a crowded machine). To give a sound one a whole window would let each in turn stall with that. A job on many kernels has a window on each.
+With a shared window of 2 MiB and 10 ms of delay, 16 connections sent 37 MB/s for 170, and one sent 37 for 45. The figures here are of that window. It was then doubled, which is as far as one client's queue stays under its bound.
 If a gateway is displaced while a slow peer reads the last 2 MiB of a closed connection, that is now reset, as it was with more left.

@@ -133,7 +133,7 @@ func (u *uplink) pump(n *node.Node) {
 	switch {
 	case u.far.wasReset, u.windingUp && !u.far.gotEnd:
 		u.abort(n, 0)
-	case u.isFinished(n) && !u.isBusy(): // until then it counts against the others
+	case drained && u.far.gotEnd && (u.far.sentEnd || !u.held(n) || u.windingUp) && !u.isBusy(): // until then it counts against the others
 		u.breakOff(n, 0)
 		u.send(n, netmsg.Packet{Kind: netmsg.Close})
 	case drained && u.far.gotEnd && !u.sentEnd:
@@ -146,11 +146,6 @@ func (u *uplink) pump(n *node.Node) {
 	}
 }
 
-// isFinished reports whether all that is left is for the gateway to write what it has been sent.
-func (u *uplink) isFinished(n *node.Node) bool {
-	return u.far.inbox.data.Len() == 0 && u.far.gotEnd && (u.far.sentEnd || !u.held(n) || u.windingUp)
-}
-
 // isBusy reports whether the gateway is sure to send credit, once it has written what is under way.
 func (u *uplink) isBusy() bool { return u.underWay >= netmsg.LeastWindow }
 
@@ -161,7 +156,7 @@ func (u *uplink) room(n *node.Node) int {
 	if !u.isBusy() {
 		sharers++
 	}
-	return min(u.credit, max(2*n.Self().UnderWay()/sharers, netmsg.LeastWindow)-u.underWay)
+	return min(u.credit, max(4*n.Self().UnderWay()/sharers, netmsg.LeastWindow)-u.underWay)
 }
 
 func (u *uplink) setUnderWay(n *node.Node, bytes int) {
@@ -231,9 +226,11 @@ func (u *uplink) receive(n *node.Node, p netmsg.Packet) {
 	case p.Kind == netmsg.Reset:
 		u.breakOff(n, p.Errno)
 		u.forget(n)
-	case p.Kind == netmsg.Data && u.isFinished(n): // a reset would drop bytes that have left the chip
 	case p.Kind == netmsg.Data && (!u.held(n) || s.readShut && s.sentEnd):
-		u.abort(n, 0)
+		// Nobody will read that. But a reset would drop what the guest has written, which on Linux may have arrived long since.
+		if u.promise(n, -min(u.promised, len(p.Bytes))); !u.isBusy() && u.far.inbox.data.Len() == 0 {
+			u.abort(n, 0)
+		}
 	case !u.held(n):
 	case p.Kind == netmsg.Opened:
 		u.deadline = 0

@@ -149,6 +149,16 @@ var scenes = map[string]func(*scene){
 		s.says(firstGateway, netmsg.Packet{Credit: netmsg.LeastWindow})
 		s.hears(firstGateway, netmsg.Close)
 	},
+	"nor what still waits on the chip, and its sender is not held up": func(s *scene) {
+		s.establish(1)
+		s.call(&Send{Bytes: []byte("xy")}, nil)
+		s.call(&Shutdown{How: abi.SHUT_RDWR}, nil)
+		s.hears(firstGateway, netmsg.Data)
+		s.says(firstGateway, netmsg.Packet{Kind: netmsg.Data, Bytes: make([]byte, firstWindow)})
+		s.hears(firstGateway, netmsg.Credit)
+		s.says(firstGateway, netmsg.Packet{Credit: 1})
+		s.hears(firstGateway, netmsg.Data, netmsg.End)
+	},
 	"what the job leaves behind is cut off": func(s *scene) {
 		s.establish(1)
 		CloseNetwork(s.anchor, theJob)
@@ -203,7 +213,7 @@ func TestAJobsConnectionsShareOneWindow(t *testing.T) {
 		s.call(&Send{Bytes: make([]byte, each)}, nil)
 		s.socket.Drop(s.home)
 	}
-	if s.drain(); received > connections*each/3 || closed > 0 {
+	if s.drain(); received > connections*each/2 || closed > 0 {
 		t.Fatalf("a gateway that gives no credit has %d bytes, and %d connections no longer count", received, closed)
 	}
 	for before := -1; received > before; s.drain() {
