@@ -1,6 +1,6 @@
 # Who is killed, while hosts change
 
-The steps say what is built of this design. It came from reading the code of c3ad71be and the reports below, and from [a model](../spec/promises/model.go). No option has been timed.
+The steps say what is built of this design. It came from reading the code of c3ad71be and the reports below, and from [a model](../spec/promises/model.go). No option that lost has been timed.
 
 ## The problem
 Models that tested c3ad71be found sixteen ways in which a guest dies, or waits for good, for memory or disk that it had a right to. Nine need no fault.
@@ -54,6 +54,7 @@ And where guests' files have filled the disk, a log within its part would wait f
 | One cohort for each version | Versions that differ only elsewhere count as one | Any change would have given every host a second pool, which is n3 |
 | Small jobs always have their eighth | It lapses once what no process holds passes all that the pool has ever promised | Small processes filled shared memory that only another kernel's process kept, without end. With commands that they shared, 49 lived where 13 fit. Those are now divided among their holders |
 | The first parked job gets its limit when all others are dormant | Only when they are idle | A job that computes is dormant after five minutes. Two long builds that do not fit would have shared the disk |
+| The brake is told in the next window | Its onset calls for one | A page costs a guest few ticks, so one window took a host of 512 MiB to 589. It now stops at 478 to 486, in 12 runs |
 | `leader.standStill` goes | It stays, and the brake is for the kernels that are at home | It also offers the kernel to hosts that have room |
 | The queue's cores follow the stand-ins | They follow the members | It was all that was left of `Away`, and only a matter of speed during a fault |
 | Old versions go when no job has them | All are kept | That needs a census of the chip. A version is two numbers for each kernel, in each checkpoint, and only a change of hosts makes one |
@@ -84,6 +85,16 @@ Both exist now, and already guard a kernel whose instance alone has died, which 
 - Each kernel keeps the pools of every version.
 - A hog gets the whole pool and up to a margin on each kernel, where it got seven eighths.
 - A kernel in debt gets a margin at a time, each for three passes through its pool, in which all drop their copies. A refusal takes three passes too, where it took two.
+
+Measured once each, on five cores of a busy machine, with 4 kernels, `--host-memory 512m` and no disk for pages:
+
+| | before | after |
+|---|--:|--:|
+| a hog is killed at, of 300 MiB | 271 | 309 |
+| the host's peak then, in MiB | 350 | 403 |
+| a process of 294 MiB | is killed | lives |
+
+On 8 kernels, 24 small compiles took 1.1 to 1.7 s beside a job with a limit that held 50 to 92% of the pool, and 1.3 and 3.4 s beside one that held 99%. The build was not timed: only a kernel that is short does more.
 
 ## Which part ends which bug
 | bug | what happens | part | step |
@@ -142,7 +153,9 @@ It takes a kernel's knowledge of the others as instant, and has no files, no eig
 - a hog that is older than all the changes, and one that is newer;
 - in every other seed, instances that fail, and the rest of `Chaos`.
 
+Seeds 1 to 400 pass. Three wrong variants that were tried by editing the code each fail it or its scripts within ten seeds: no limits, one cohort, and no earlier pools.
 Every job must end well and find its bytes, both hogs must be killed, and in the end no debt is left and each pool has just its shares. A load fits by construction, so there is no run without faults to compare with.
+That was wrong at first: in 1 seed of about 60, a job forked after a move, and its child brought a second copy of the heap, as it would with no change. So jobs fork only before they move.
 `TestPromisesAreKept`, `TestIdleJobsHoldUpNobody` and `TestAHostThatCanTakeNoMorePagesBrakes` are fixed scripts on the same harness.
 
 **Not built:** the test sends the pools itself, so no controller is in it. Its hosts have no size to the replication layer, and its disks are ample, so no seed meets the brake, a hand-back that waits, or part E. The model's wrong variants are no failpoints.

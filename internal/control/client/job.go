@@ -35,6 +35,8 @@ type Job struct {
 	Name          string
 	In            message.JobID
 	Copies, Chore bool
+	// Drafts is too.
+	Drafts string
 	// Image, unless it is zero, is a tree of the chip's store that takes the place of the chip's image.
 	Image image.Hash
 	// Env holds KEY=VALUE pairs, which add to or replace PATH, HOME and those of the image.
@@ -196,6 +198,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		job.Prepared(&s.job, true)
 	}
 	s.start.Closed, s.start.Input = s.job.Closed, describeInput(s.job.Stdin)
+	s.start.NoInput = !job.Detach && s.start.Input == message.Source{}
 	s.describeOutputs()
 	if !job.Detach && (s.start.Input.Pipe != message.PipeID{} || s.start.Input.Typed && s.start.Input.Some) {
 		s.start.InputWaits = unreadIn(s.job.Stdin.(*os.File))
