@@ -92,9 +92,19 @@ func TestFailedAttachKeepsATracee(t *testing.T) {
 }
 
 func TestTheEndOfAGroupCostsEachMemberAFewSteps(t *testing.T) {
+	const forFork, forTheRest = 10_000, 2000 // to ask all the others takes over 5,000
+	expectCostOfWorkers(t, "testdata/group_end.c", 2000, forFork+forTheRest)
+}
+
+func TestALockCostsEachOfItsWaitersAFewSteps(t *testing.T) {
+	const forFork, forTheRest = 10_000, 1000
+	expectCostOfWorkers(t, "testdata/lock_herd.c", 2000, forFork+forTheRest)
+}
+
+func expectCostOfWorkers(t *testing.T, source string, workers, most uint64) {
 	t.Parallel()
-	const workers, kernels = 2000, 2
-	chip := sim.New(sim.Options{Kernels: kernels, Seed: 1, Unsynced: true, Factory: compile(t, "testdata/group_end.c").factory(kernels, 0)})
+	const kernels = 2
+	chip := sim.New(sim.Options{Kernels: kernels, Seed: 1, Unsynced: true, Factory: compile(t, source).factory(kernels, 0)})
 	defer chip.Close()
 	finish, err := startExpecting(chip, "")
 	if err == nil {
@@ -107,8 +117,7 @@ func TestTheEndOfAGroupCostsEachMemberAFewSteps(t *testing.T) {
 	for _, n := range nodesOf(chip, kernels) {
 		steps += n.Ticks - n.Counters.Instructions
 	}
-	const forFork, forTheRest = 10_000, 2000 // to ask all the others takes over 5,000
-	if each := steps / workers; each > forFork+forTheRest {
+	if each := steps / workers; each > most {
 		t.Errorf("each of %d workers has cost the kernels %d ticks", workers, each)
 	}
 }

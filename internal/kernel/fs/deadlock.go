@@ -29,6 +29,7 @@ type lockWait struct {
 	pid int32
 	// blocker is the process that has the lock, or 0 if an open file does.
 	blocker int32
+	line    *lockLine // which has the blocker instead, while it stands there
 	// since is its time among the waits. It is 0 until it has sent its probe.
 	since        int64
 	enter, probe node.Ask
@@ -36,6 +37,13 @@ type lockWait struct {
 }
 
 func registerOf(n *node.Node, pid int32) node.ID { return node.ID(int(pid) % n.Kernels()) }
+
+func (w *lockWait) waitsFor() int32 {
+	if w.line != nil {
+		return w.line.blocker
+	}
+	return w.blocker
+}
 
 // block notes whom it waits for now.
 func (w *lockWait) block(blocker int32) {
@@ -198,9 +206,11 @@ func (r *probeProcess) Serve(t *node.Task) (any, error) {
 // probeWaits is a probe at a home of locks. As on Linux, it follows only one wait of a process that has several.
 type probeWaits struct {
 	probe
-	wait  *lockWait
-	since int64 // the wait's, when the probe went on
-	next  node.Ask
+	wait *lockWait
+	// These are the wait's, when the probe went on.
+	since   int64
+	blocker int32
+	next    node.Ask
 }
 
 func (r *probeWaits) Serve(t *node.Task) (any, error) {
@@ -210,14 +220,14 @@ func (r *probeWaits) Serve(t *node.Task) (any, error) {
 		switch {
 		case i < 0 || r.Steps == longestCircle:
 			return nil, nil
-		case waits[i].blocker == r.Origin:
+		case waits[i].waitsFor() == r.Origin:
 			return nil, abi.EDEADLK
 		}
-		r.wait, r.since = waits[i], waits[i].since
+		r.wait, r.since, r.blocker = waits[i], waits[i].since, waits[i].waitsFor()
 	}
-	onward := probe{Origin: r.Origin, Since: r.Since, PID: r.wait.blocker, Steps: r.Steps + 1}
+	onward := probe{Origin: r.Origin, Since: r.Since, PID: r.blocker, Steps: r.Steps + 1}
 	err := r.next.Do(t, registerOf(t.Node, onward.PID), &probeProcess{probe: onward})
-	if err != node.ErrWait && r.wait.since != r.since {
+	if err != node.ErrWait && (r.wait.since != r.since || r.wait.waitsFor() != r.blocker) {
 		return nil, nil
 	}
 	return nil, err

@@ -62,7 +62,10 @@ func (l lock) joins(other lock) bool {
 type lockTable struct {
 	// locks are in Linux's order, which decides the one that a test names. Owners stand as they came, and each
 	// one's locks are together, by position.
-	locks   []lock
+	locks []lock
+	// lines are as in lock_lines.go, and linedUp has their calls by owner. Any other waits among waiters.
+	lines   []*lockLine
+	linedUp map[lockOwner]*node.Queue
 	waiters node.Queue
 	bill    caps.Bill
 	outside fileNumber
@@ -118,10 +121,17 @@ func (lt *lockTable) countAfter(l lock) int {
 	return len(lt.locks)
 }
 
-func (s *state) locksChanged(n *node.Node, file Ref, lt *lockTable) {
+// noteChange is given what advance is.
+func (lt *lockTable) noteChange(n *node.Node, taker lockOwner, changed ...lock) {
 	lt.waiters.WakeAll()
-	if s.locks[file] = lt; len(lt.locks) == 0 {
-		lt.bill.Refund(n)
+	lt.advance(n, taker, changed...)
+}
+
+func (s *state) keepLocks(n *node.Node, file Ref, lt *lockTable) {
+	if s.locks[file] = lt; len(lt.locks) > 0 {
+		return
+	}
+	if lt.bill.Refund(n); len(lt.lines) == 0 {
 		delete(s.locks, file)
 	}
 }
@@ -141,7 +151,11 @@ type setLock struct {
 	Lock       lock
 	Test, Wait bool
 
-	wait    *lockWait // once a process has had to wait
+	wait *lockWait // once a process has had to wait
+	line *lockLine // while it stands in one
+	// mayHaveTurn says that others may be left asleep on its account.
+	mayHaveTurn bool
+
 	host    *hostLockWait
 	outside fileNumber
 }
@@ -151,7 +165,11 @@ func (r *setLock) Serve(t *node.Task) (any, error) {
 	if r.File.Volume.Kind == Live {
 		step = r.stepLive
 	}
+	r.leaveLine(t.Node)
 	answer, err := step(t)
+	if askingHost := r.host != nil && r.host.locking.line != nil; err != node.ErrWait || !askingHost {
+		r.passTurn(t.Node)
+	}
 	if err != node.ErrWait && r.wait != nil {
 		r.wait.end(t.Node)
 	}
@@ -175,7 +193,7 @@ func (r *setLock) step(t *node.Task) (any, error) {
 	case r.Test:
 		return lt.locks[i].describe(), nil
 	case i >= 0:
-		return nil, r.refuse(t, lt)
+		return nil, r.refuse(t, lt, lt.locks[i])
 	case len(lt.locks) >= maxLocks && (r.Lock.Type != abi.F_UNLCK || len(lt.locks) >= 2*maxLocks):
 		return nil, abi.ENOLCK
 	case !lt.bill.Cover(t.Node, (lt.countAfter(r.Lock)-ordinaryLocks)*lockCost):
@@ -183,7 +201,12 @@ func (r *setLock) step(t *node.Task) (any, error) {
 	}
 	lt.set(r.Lock)
 	lt.outside = cmp.Or(r.outside, lt.outside)
-	s.locksChanged(t.Node, r.File.key(), lt)
+	taker := r.Lock.Owner
+	if r.Lock.Type == abi.F_UNLCK {
+		taker = lockOwner{}
+	}
+	lt.noteChange(t.Node, taker, r.Lock)
+	s.keepLocks(t.Node, r.File.key(), lt)
 	return nil, nil
 }
 
@@ -209,16 +232,16 @@ func (r *setLock) watch(t *node.Task, lt *lockTable, i int) error {
 	return err
 }
 
-func (r *setLock) refuse(t *node.Task, lt *lockTable) error {
+func (r *setLock) refuse(t *node.Task, lt *lockTable, blocker lock) error {
 	// As on Linux, flock gives up the old lock first, so two that convert theirs do not deadlock.
 	if i := slices.IndexFunc(lt.locks, func(l lock) bool { return l.Whole && l.Owner == r.Lock.Owner }); i >= 0 && r.Lock.Whole {
 		lt.locks = slices.Delete(lt.locks, i, i+1)
-		lt.waiters.WakeAll()
+		lt.noteChange(t.Node, lockOwner{}, r.Lock)
 	}
 	if !r.Wait {
 		return abi.EAGAIN
 	}
-	return lt.waiters.WaitInterruptibly(t)
+	return r.stand(t, lt, blocker)
 }
 
 func (l lock) describe() abi.Flock {
@@ -247,8 +270,15 @@ func (r unlockAll) Serve(t *node.Task) (any, error) {
 func dropLocks(n *node.Node, key Ref, ends func(lock) bool) {
 	s := part.Of(n)
 	if lt := s.locks[key]; lt != nil {
-		lt.locks = slices.DeleteFunc(lt.locks, ends)
-		s.locksChanged(n, key, lt)
+		var ended []lock
+		lt.locks = slices.DeleteFunc(lt.locks, func(l lock) bool {
+			if len(lt.lines) > 0 && ends(l) {
+				ended = append(ended, l)
+			}
+			return ends(l)
+		})
+		lt.noteChange(n, lockOwner{}, ended...)
+		s.keepLocks(n, key, lt)
 	}
 }
 

@@ -96,6 +96,8 @@ func (o *outsideLocking) step(t *node.Task, d *caps.Description) (any, error) {
 	}
 	// The chip knows the holder of a record lock, and finds deadlocks. But flock gives up its old lock even if it fails.
 	if !o.heldOutside && (r.Lock.Whole || !r.isBarred(t.Node)) {
+		r.leaveLine(t.Node)
+		r.passTurn(t.Node)
 		obstacle, err := o.lockOutside(t, d)
 		if err != node.ErrWait && err != nil && r.wait != nil {
 			r.wait.end(t.Node)
