@@ -26,4 +26,4 @@ It does not run it, because that loses data and asks first.
 
 **Cost** Where most names of a directory have come and gone, a block has fewer that exist, so a reader makes more trips. That was not timed. An upgrade from 0.4.0 takes two checkpoints more, and needs every instance up.
 
-**Left** A process that goes on working in a folder while a chip of 0.4.0 is upgraded can still halt it, between the last checkpoint and the stop.
+**Left** A process that goes on working in a folder while a chip of 0.4.0 is upgraded can still halt it, between the last checkpoint and the stop. [kc4](kc4-a-cp-during-an-upgrade-halts-the-old-chip.md) has mended most of that.

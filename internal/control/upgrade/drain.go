@@ -40,9 +40,9 @@ func (h *host) awaitIdle(ctx context.Context) {
 	for failed := time.Now(); err != nil && (hasJobs || time.Since(failed) < doorPatience) && wait.Sleep(ctx, time.Second) && h.old.isRunning(); {
 		_, err = jobs.AwaitJobs(ctx)
 	}
-	h.wasIdle, h.ended = err == nil, jobs.Ended()
-	if len(h.ended) > 0 { // now, since a client may collect one, and the upgrade may fail
-		h.Say("--end-jobs has ended jobs: " + strings.Trim(fmt.Sprint(h.ended), "[]"))
+	ended := jobs.Ended()
+	if h.wasIdle, h.ended = err == nil, append(h.ended, ended...); len(ended) > 0 { // now, since a client may collect one, and the upgrade may fail
+		h.Say("--end-jobs has ended jobs: " + strings.Trim(fmt.Sprint(ended), "[]"))
 	}
 }
 
@@ -87,7 +87,7 @@ func (t *team) startCopyOfIdle(ctx context.Context) error {
 		}
 		draining, end := context.WithCancel(ctx)
 		h.awaitIdle(draining)
-		err := h.old.saveKernels(ctx, h.work())
+		err := h.readyToStop(ctx, draining)
 		if err == nil {
 			_ = h.old.run(ctx, nil, "down") // each host sees to it that its own share has stopped
 		}

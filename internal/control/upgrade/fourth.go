@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"rookery/internal/release"
 	"rookery/internal/storage/store"
 	"rookery/internal/wait"
 )
@@ -22,11 +21,8 @@ const savePatience = time.Minute
 // haltWords are in what every release says of a halted kernel.
 const haltWords = "has halted: "
 
-// saveKernels returns when a stop would leave nothing of the jobs to replay, or when another host has stopped the chip.
+// saveKernels returns when all have a checkpoint from after its call, or when another host has stopped the chip.
 func (o *oldChip) saveKernels(ctx context.Context, scratch string) error {
-	if !release.IsFourth(o.chip.Build) {
-		return nil
-	}
 	// The store that is pruned is an empty one, which only names the chip. So the real one loses nothing that the chip would not free by itself.
 	decoy, err := store.Open(filepath.Join(scratch, "saving"))
 	if err != nil {

@@ -58,15 +58,15 @@ func (h *host) stopOld(ctx context.Context) error {
 	if err := h.checkMembers(members); err != nil {
 		return err
 	}
-	if err := h.old.saveKernels(ctx, h.work()); err != nil {
-		return err
-	}
 	if running && !h.manyHosts() {
 		if err := hostfile.Write(h.work(wasUpName), nil); err != nil {
 			return err
 		}
 	}
 	h.Step("stopping the old chip")
+	if err := h.readyToStop(ctx, draining); err != nil {
+		return err
+	}
 	downErr := h.takeOldDown(context.WithoutCancel(ctx)) // on many hosts it fails for those that have gone ahead, and only this one matters
 	if err := h.lockOld(); err != nil {
 		return errors.Join(downErr, err)

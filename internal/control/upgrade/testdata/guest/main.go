@@ -162,6 +162,17 @@ func main() {
 		fmt.Println("armed")
 		must(io.ReadAll(os.Stdin))
 		write("/tmp/go", "")
+	case "leave-reader":
+		check(exec.Command("/proc/self/exe", "reader").Start())
+	case "reader": // until its folder has a file called stop
+		for {
+			for _, e := range must(os.ReadDir(".")) {
+				if must(os.ReadFile(e.Name())); e.Name() == "stop" {
+					return
+				}
+			}
+			write("progress", "")
+		}
 	case "leave-logger":
 		check(exec.Command("/proc/self/exe", "logger").Start())
 	case "logger":
