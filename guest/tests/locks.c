@@ -164,6 +164,44 @@ CASE(circle_is_found_though_its_waits_are_often_restarted) {
     CHECK_EQ(wait_status(processes[0]) + wait_status(processes[1]), EDEADLK << 8);
 }
 
+CASE(circle_is_found_after_the_lock_has_changed_hands) {
+    alarm(20);
+    atomic_int *ready = shared_memory(PAGE);
+    int fd = open_file(), other = OK(open("g", O_RDWR | O_CREAT, 0644));
+    OK(lock(fd, F_SETLK, F_WRLCK, 0, 1));
+    pid_t processes[2];
+    for (int i = 0; i < 2; i++)
+        processes[i] = CHILD(i + 1, {
+            OK(lock(other, F_SETLK, F_WRLCK, i, 1));
+            ++*ready;
+            if (lock(fd, F_SETLKW, F_WRLCK, 0, 1) || lock(other, F_SETLKW, F_WRLCK, 1 - i, 1)) _exit(errno);
+        });
+    AWAIT(*ready == 2);
+    usleep(50000); /* for both to wait, though any order must do */
+    OK(close(fd));
+    CHECK_EQ(wait_status(processes[0]) + wait_status(processes[1]), EDEADLK << 8);
+}
+
+CASE(no_waiter_is_forgotten_when_others_give_up) {
+    alarm(50);
+    pid_t processes[8];
+    for (int i = 0; i < 8; i++)
+        processes[i] = CHILD(i % 4, {
+            int fd = open_file(), set = i % 3 ? F_SETLKW : F_OFD_SETLKW;
+            OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL));
+            if (i % 2) ualarm(700, 700);
+            for (int round = 0; round < 12; round++) {
+                if (lock(fd, set, (i + round) % 4 ? F_WRLCK : F_RDLCK, round % 2, 1 + i / 4)) {
+                    CHECK_EQ(errno, EINTR);
+                    continue;
+                }
+                usleep(300);
+                while (lock(fd, set, F_UNLCK, 0, 0)) CHECK_EQ(errno, EINTR);
+            }
+        });
+    for (int i = 0; i < 8; i++) EXITS(processes[i], 0);
+}
+
 /* first and second are opens of one stream. */
 static void check_stream_locks(int first, int second) {
     struct flock all = {.l_type = F_WRLCK, .l_whence = SEEK_END}, found = {.l_type = F_WRLCK};
