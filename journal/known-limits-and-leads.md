@@ -313,3 +313,4 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N100 | A folder's outputs and names count as memory, so a large build gets `ENOSPC` | Fixed: outputs go to the disk, and the cache [gives way](a-folders-cache-asks-first.md). The store still keeps each version that was read |
 | lead | Hard links on many kernels pass `--host-memory` | Fixed: further names count, and ask for room ([xa5](bugs/xa5-files-were-refused-with-memory-free.md)) |
 | N123 | the recorder no longer judged that both versions of a conflict are kept | fixed: experiments/recorder is the stricter one that a model wrote to test c3ad71be. At dd95783c it made 25,547 assertions under 123 faults, and only ra6 failed |
+| N60 | A process with no room for four copies is killed | On three hosts or more it now needs [two on each disk](bugs/ma3-five-seats-need-six-copies.md). One host, and the `SIGBUS`, were not tried |
