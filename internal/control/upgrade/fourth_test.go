@@ -72,6 +72,7 @@ exit $status
 func TestAProcessThatWorksOnInAFolderOfTheFourthReleaseIsWaitedFor(t *testing.T) {
 	old, dir, job := withHoles(t)
 	job("leave-reader")
+	await(t, "the process works", func() bool { return shell(`test -e "$0/progress"`, dir) == nil })
 	now := old.with(thisVersion(t))
 	upgrade := now.start("upgrade").says("still works in a folder")
 	check(t, os.WriteFile(dir+"/stop", nil, 0o644))

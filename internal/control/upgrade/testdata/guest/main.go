@@ -170,8 +170,8 @@ func main() {
 				if must(os.ReadFile(e.Name())); e.Name() == "stop" {
 					return
 				}
+				write("progress", "")
 			}
-			write("progress", "")
 		}
 	case "leave-logger":
 		check(exec.Command("/proc/self/exe", "logger").Start())
