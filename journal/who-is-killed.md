@@ -45,7 +45,7 @@ A process may run unsaved until its kernel's log is about to fill the leader's d
 Room that other programs have taken, and memory that strangers and heirs hold, can only make mail wait.
 
 This was first drawn with a fixed part of the disk and of the memory for each kernel's log. That fails both ways. A guest that lived on a host's slack would be killed as soon as a fault took the slack.
-And where guests' files have filled the disk, a log within its part would wait for ever. What is left is that the logs and files which a disk inherits from a lost host do count against its own guests.
+And where guests' files have filled the disk, a log within its part would wait for ever. So the checkpoints that a disk inherits count as another program's files ([ke2](bugs/ke2-inherited-seats-get-guests-killed.md)). What is left is that inherited logs and claims do count against its own guests.
 
 ## Where the code corrected the design
 | first drawn | built | why |

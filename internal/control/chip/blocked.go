@@ -34,7 +34,7 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 			describeSeats(c.Layout().Seats(k.ID)[:1], all,
 				"its own instance is cut off, or has come from a lost host to one with no disk for it: give that room in /var/tmp, or add a host")
 	case w.Disk:
-		return "room to be saved, on the disk of its state folder, which other programs have filled"
+		return "room to be saved, on the disk of its state folder, which other programs have filled, or the copies of a host that has gone"
 	case w.Log:
 		return "room on the disk to be saved, or memory for its log, which the kernels of other hosts have taken: it takes its input slowly"
 	case len(w.Kernels) > 0:

@@ -3,6 +3,7 @@ package instance
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -29,6 +30,7 @@ type claims struct {
 	roll int
 	// logSpace is replica.Config's.
 	logSpace int64
+	tally    tally
 	tenancy
 }
 
@@ -44,7 +46,7 @@ func claimsDir(chip hostnet.Chip) string { return filepath.Join(chip.State, "cla
 
 // newClaims withdraws those of the instance's last process.
 func newClaims(cfg Config, disk *disk) *claims {
-	c := &claims{disk, claimsDir(cfg.Chip), cfg.ID, map[int]replica.Claim{}, -1, 0, tenancy{chip: cfg.Chip}}
+	c := &claims{disk: disk, dir: claimsDir(cfg.Chip), instance: cfg.ID, made: map[int]replica.Claim{}, tenancy: tenancy{chip: cfg.Chip}}
 	entries, _ := os.ReadDir(c.dir)
 	for _, e := range entries {
 		if mine, _ := filepath.Match(fmt.Sprintf("%d.k*", c.instance), e.Name()); mine {
@@ -90,15 +92,60 @@ func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
 			c.set(name+suffix, *bytes)
 		}
 	}
-	c.made[kernel] = claim
+	if c.made[kernel] = claim; isNews(claim, before) {
+		c.set(newsName, 1+rand.Int64N(mostNews))
+	}
 	if all, isAmple := c.addToSum(claim, before); isAmple {
 		return all
 	}
-	others, files := c.addUp(name)
+	files := c.review()
+	others = c.tally.others
+	for k, own := range c.made {
+		if k != kernel {
+			others = others.Join(own)
+		}
+	}
 	if files > fewClaims {
 		c.noteSum(others.Join(claim))
 	}
 	return others
+}
+
+// A seat that is short of room asks at every step. So where claims are many, the sum of the other instances' serves until one of them has news, which
+// it tells by giving one more file a random length, or until it is so old that adding up takes only a small part of the time.
+const (
+	newsName = "news"
+	mostNews = 1 << 24
+)
+
+type tally struct {
+	others            replica.Claim
+	news, servesUntil int64
+}
+
+// isNews reports a change that others must see at once: room that is refused, that is about to be written to, that files have given back, or much more of it.
+func isNews(claim, before replica.Claim) bool {
+	const much = 1 << 20
+	return claim.Writing != before.Writing || claim.Owed != before.Owed || claim.Files < before.Files ||
+		claim.Total() > before.Total()+much || claim.Wanted > 0 && before.Wanted == 0
+}
+
+// review brings the tally up to date, and returns how many files that has read.
+func (c *claims) review() (files int) {
+	const rest = 200 // times what it takes
+	var news int64
+	if info, err := os.Lstat(filepath.Join(c.dir, newsName)); err == nil {
+		news = info.Size()
+	}
+	began := now()
+	if news == c.tally.news && began < c.tally.servesUntil {
+		return 0
+	}
+	c.tally = tally{news: news}
+	if c.tally.others, files = c.addUp(); files > fewClaims {
+		c.tally.servesUntil = now() + min(rest*(now()-began), int64(time.Second))
+	}
+	return files
 }
 
 // To add up the claims of hundreds of seats takes milliseconds. So whoever has done so notes the sum, in the length of one more file. While that
@@ -142,14 +189,15 @@ func (c *claims) addToSum(claim, before replica.Claim) (all replica.Claim, isAmp
 	return all, true
 }
 
-// addUp joins all claims but one, and counts their files.
-func (c *claims) addUp(but string) (others replica.Claim, files int) {
+// addUp joins the claims of the other instances, and counts the files of all.
+func (c *claims) addUp() (others replica.Claim, files int) {
+	own := fmt.Sprintf("%d.k", c.instance)
 	var one replica.Claim
 	partsOfOne := parts(&one)
 	entries, _ := os.ReadDir(c.dir)
 	for _, e := range entries {
 		suffix := filepath.Ext(e.Name())
-		if partsOfOne[suffix] == nil || e.Name() == but+suffix {
+		if partsOfOne[suffix] == nil || strings.HasPrefix(e.Name(), own) {
 			continue
 		}
 		if info, err := e.Info(); err == nil && info.Size() > 0 && c.stands(e.Name()) {

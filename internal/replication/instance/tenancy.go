@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/replication/hostnet"
+	"rookery/internal/replication/replica"
+	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/wait"
 )
@@ -75,12 +78,13 @@ func (t *tenancy) note() {
 	}
 }
 
-// Usurped is part of replica.Room. It is no more than others hold, since the chip may have been moved to a smaller disk.
+// Usurped is part of replica.Room. It is no more than others hold, or seats that have come from other hosts, since the chip may have been moved to a smaller disk.
 func (t *tenancy) Usurped(free int64) int64 {
 	const rest = 20 // times what a look takes
 	if began := now(); began >= t.servesUntil {
 		size, _ := t.measure()
-		t.due = min(t.most(), size) - t.held()
+		held, inherited := t.held()
+		t.due = min(t.most(), size) - held + inherited
 		t.servesUntil = now() + min(rest*(now()-began), int64(time.Second))
 	}
 	return max(0, t.due-free)
@@ -96,18 +100,22 @@ func (t *tenancy) measure() (size, free int64) {
 
 func (t *tenancy) room() int64 {
 	_, before := t.measure()
-	held := t.held()
+	held, _ := t.held()
 	_, after := t.measure()
 	return held + min(before, after)
 }
 
-func (t *tenancy) held() (bytes int64) {
+// held is what the instances' folders take. inherited is the part of that in the checkpoints of seats which a change of hosts has brought.
+func (t *tenancy) held() (bytes, inherited int64) {
 	const block = 512
 	_ = filepath.WalkDir(t.folder(), func(path string, _ fs.DirEntry, _ error) error {
 		var st unix.Stat_t
 		_ = unix.Lstat(path, &st) // it may just have been removed
 		bytes += st.Blocks * block
+		if name := filepath.Base(path); replica.HasMoved(name) && (wal.IsChain(name) || snapshot.IsChunk(name)) {
+			inherited += st.Blocks * block
+		}
 		return nil
 	})
-	return bytes
+	return bytes, inherited
 }

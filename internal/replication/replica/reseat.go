@@ -77,6 +77,9 @@ func (l Layout) seatPrefix(kernel, seat int) string {
 	return wal.StorePrefix(kernel)
 }
 
+// HasMoved reports whether a file is of a seat that did not begin where it is.
+func HasMoved(name string) bool { return strings.Contains(prefixOf(name), "@") }
+
 func prefixOf(name string) string { return name[:strings.Index(name, ".")+1] }
 
 // removeOldTenures loses nothing: a seat leaves an instance that lives only once the others hold all that it has.

@@ -24,7 +24,7 @@ type Room interface {
 	Free() int64
 	// Claim replaces what this instance has claimed for a kernel, and returns the host's other claims, joined.
 	Claim(kernel int, c Claim) (others Claim)
-	// Usurped is how much other programs have taken of the most room that the chip has had, if so much is free. That is the
+	// Usurped is how much other programs, and seats from other hosts, have taken of the most room that the chip has had, if so much is free. That is the
 	// figure by which room was refused: they may have given it back since.
 	Usurped(free int64) int64
 	// Lacked reports whether a write failed for want of room.
