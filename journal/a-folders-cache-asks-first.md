@@ -27,5 +27,10 @@ It found nothing in the older code. With that mended, 400 seeds of each passed.
 
 A wrong guess: that making a folder's files storable was one line. The search for stores through mappings looked only at pages in memory, and would have lost the others.
 
+## What is left
+- Names that the host adds to a directory that is listed come in unasked. They go at the next sweep, unless the directory is open or has a file in use.
+- Only the gateway's own pool starts a sweep. On another host, the inodes of files that jobs have made there stay until then, and more are refused.
+- By reading: a watch or a bind mount of a file that is evicted between its lookup and the call's next step takes it for removed. The older eviction had that too.
+
 ## Costs
 Names in a directory of over 16,384 wake 128 at a time. A linked file that has been dormant costs a question to the host when it wakes, one for all that wake together.

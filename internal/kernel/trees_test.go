@@ -88,10 +88,13 @@ func TestAWalkOfALargeTreeKillsNobody(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			fewSeeds(t, 1, func(seed uint64) error {
+			fewSeeds(t, 2, func(seed uint64) error {
 				chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factoryOf(config)})
 				defer chip.Close()
 				err := serveTree(chip)
+				if seed%2 == 1 {
+					chip.Chaos(300 * time.Millisecond)
+				}
 				for i := 0; i < len(jobs) && err == nil; i++ {
 					var finish func() error
 					if finish, err = startJob(chip, jobs[i][1], guest.withFolder(message.Start{Args: strings.Fields("/guest " + jobs[i][0])})); err == nil {

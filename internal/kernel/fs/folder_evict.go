@@ -60,7 +60,7 @@ func (g *gateway) noteCached(n *node.Node, dir node.Name, positions positionRang
 type eviction struct {
 	dir  node.Name
 	left positionRange
-	// thorough takes in directories, and the files that guests have made or written. It then forgets the names too, if it can.
+	// thorough is for want of memory, and takes in directories and what guests have written. It then forgets the names too, if it can.
 	thorough bool
 
 	batch *evictionBatch
@@ -104,10 +104,11 @@ func (e *eviction) Serve(t *node.Task) (any, error) {
 
 // begin chooses the next batch, and reports whether there is one. It takes back the directory's names and its files' attributes.
 func (e *eviction) begin(t *node.Task, g *gateway) bool {
-	n, b := t.Node, &evictionBatch{here: retirement{Written: e.thorough}}
-	if e.left.isEmpty() || !g.isQuiet(n, e.dir) {
+	n := t.Node
+	if e.left.isEmpty() || !e.mayGoOn(n, g) {
 		return false
 	}
+	b := &evictionBatch{here: retirement{Written: e.takesWritten(g)}}
 	sh, rest := part.Of(n).shards.Look(e.dir), e.left
 	e.left = positionRange{}
 	for sl := range sh.slots.added.within(rest) {
@@ -163,7 +164,7 @@ func (e *eviction) finish(t *node.Task, g *gateway) {
 			continue
 		}
 		sl, isAfar := part.Of(n).shards.Look(e.dir).slots.byName.Look(l.Name), l.Entry.Inode.Home != n.ID
-		if sl != nil && sl.entry == l.Entry && (isAfar || g.isQuiet(n, e.dir) && e.mayEvict(n, g, sl)) {
+		if sl != nil && sl.entry == l.Entry && (isAfar || e.mayGoOn(n, g) && e.mayEvict(n, g, sl)) {
 			e.freed += g.putToSleep(n, hostName{e.dir, l.Name}, l.Entry, stat)
 			e.freedAfar = e.freedAfar || isAfar
 		}
@@ -171,7 +172,7 @@ func (e *eviction) finish(t *node.Task, g *gateway) {
 	for _, c := range slices.Backward(b.claims) {
 		_ = c.release(t, nil)
 	}
-	if _, isIdle := idle.Stats[e.dir]; isIdle && g.isQuiet(n, e.dir) && g.mayForgetNames(n, e.dir) {
+	if _, isIdle := idle.Stats[e.dir]; isIdle && e.mayGoOn(n, g) && g.mayForgetNames(n, e.dir) {
 		e.freed += g.forgetNames(n, e.dir)
 	}
 }
@@ -192,16 +193,19 @@ func (g *gateway) putToSleep(n *node.Node, at hostName, e Entry, stat foldermsg.
 	return overheadOf(stat.Mode)
 }
 
-// isQuiet reports whether a directory's names may be evicted. None is while a server is away, since it could not be had again.
-func (g *gateway) isQuiet(n *node.Node, name node.Name) bool {
-	if !g.isDirectory(name) {
-		return false
-	}
-	dir := g.files.Look(name)
-	isAway := func(c listedFor) bool {
+// mayGoOn reports whether the directory's names may be evicted. While a server is away they could not be had again, so only want of memory is a reason.
+func (e *eviction) mayGoOn(n *node.Node, g *gateway) bool {
+	return g.isDirectory(e.dir) && part.Of(n).shards.Look(e.dir).phase == inUse && g.files.Look(e.dir).seen.ID != foldermsg.FileID{} && (e.thorough || !g.isAway(e.dir))
+}
+
+// takesWritten reports whether the files that guests have made or written may go. The chip may have the last copy of those of a folder that is away.
+func (e *eviction) takesWritten(g *gateway) bool { return e.thorough && !g.isAway(e.dir) }
+
+// isAway reports whether a folder that has listed a directory lacks a server that is up to date.
+func (g *gateway) isAway(dir node.Name) bool {
+	return slices.ContainsFunc(g.files.Look(dir).directory.checks, func(c listedFor) bool {
 		return !g.folder(c.Folder).reachable() || g.folder(c.Folder).absence.catchingUp > 0
-	}
-	return part.Of(n).shards.Look(name).phase == inUse && dir.seen.ID != foldermsg.FileID{} && !slices.ContainsFunc(dir.directory.checks, isAway)
+	})
 }
 
 // mayEvict has the gateway's conditions for a name. isIdle has those of the file's home.
@@ -219,7 +223,7 @@ func (e *eviction) mayEvict(n *node.Node, g *gateway, sl *slot) bool {
 		return true
 	}
 	f := g.sharer(e.dir, nil)
-	return e.thorough && f != nil && len(file.names) == 1 && file.number == g.numberFor(f, file.seen.ID, 0)
+	return e.takesWritten(g) && f != nil && len(file.names) == 1 && file.number == g.numberFor(f, file.seen.ID, 0)
 }
 
 // isAsOnHost reports whether the host's disk has a file just as the gateway last knew it.

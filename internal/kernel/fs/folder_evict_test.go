@@ -95,6 +95,25 @@ func TestOnlyWhatIsInUseOutlastsASweep(t *testing.T) {
 	})
 }
 
+func TestASweepOfAFolderThatIsAwayLeavesWhatJobsWrote(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.wantText(2, "/a/f", "old")
+		c.write(2, "/a/sub/made", 0, "the job's")
+		c.sync(Durable)
+		c.rest()
+		c.kill(s)
+		c.sweep()
+		c.rest()
+		if left := gatewayPart.Of(c.Nodes[testGateway]).files.Len(); left != 3 {
+			t.Errorf("%d files are left, want the job's and two directories", left)
+		}
+		c.host.write("f", "changed")
+		c.attach(s)
+		c.check()
+		c.wantText(2, "/a/f", "changed")
+	})
+}
+
 // No server tells of what the chip itself has done.
 func TestADormantLinkShowsWhatWasWrittenByAnother(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
