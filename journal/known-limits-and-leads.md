@@ -272,7 +272,7 @@ These were seen or suspected by the models that made and tested it:
 - One LLVM tree on 16 real hosts had 0 to 32 take-overs with no fault made.
 - `outlookForOutside` may pile up blocked threads while reads of the state folder's disk hang.
 - An `O_TMPFILE` can be linked again after the host has removed its name, where Linux gives `ENOENT`.
-- `Drain` has no bound, and the server's `noteRest` still costs the square of the files that have moved.
+- `Drain` has no bound.
 - Not tried: a bind mount that races a posted unlink; gleaning while memory is short; dealing to a seat that lacks memory; rot during a replay.
 
 ## The known limits of 0.4.0
@@ -307,8 +307,10 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N41 | A removed open file gives `ESTALE` or 125 after a lost server | Fixed likewise ([ra5](bugs/ra5-file-that-was-only-read-fails-the-job.md)) |
 | N51 | `EIO` for a sound file as the hosts' disks go | Fixed ([ra8](bugs/ra8-connect-job-gets-eio-as-the-hosts-disks-go.md)) |
 | N53 | A killed server makes conflicts of writes to different bytes | Fixed, but for a death in the middle of a write ([ra7](bugs/ra7-writers-of-different-bytes-fail-through-a-killed-server.md)) |
+| N52 | A `mkdir` gave `EIO` while the host's `openat` failed | One way is fixed: the directory had been made, and the server's open of it failed ([N52](bugs/N52-a-mkdir-that-was-made-failed.md)). A failure on the way to it is the host's own error, and is passed on |
 | N124 | a test accepted mode 2555 for 555 in every case | fixed: only below a set-gid directory |
 | N112 | promises that were narrowed with no word | those that still hold have their line under 0.4.0 in CHANGELOG.md |
 | N100 | A folder's outputs and names count as memory, so a large build gets `ENOSPC` | Fixed: outputs go to the disk, and the cache [gives way](a-folders-cache-asks-first.md). The store still keeps each version that was read |
 | lead | Hard links on many kernels pass `--host-memory` | Fixed: further names count, and ask for room ([xa5](bugs/xa5-files-were-refused-with-memory-free.md)) |
 | N123 | the recorder no longer judged that both versions of a conflict are kept | fixed: experiments/recorder is the stricter one that a model wrote to test c3ad71be. At dd95783c it made 25,547 assertions under 123 faults, and only ra6 failed |
+| N60 | A process with no room for four copies is killed | On three hosts or more it now needs [two on each disk](bugs/ma3-five-seats-need-six-copies.md). One host, and the `SIGBUS`, were not tried |
