@@ -25,6 +25,9 @@ cannot make a read stale. Both are done: the sweep drops whole files that are cl
 In its first run it found that the new eviction read a file's count of flushes after it had found the file synced, so a write between the two was evicted before the host's disk had it.
 It found nothing in the older code. With that mended, 400 seeds of each passed.
 
+A build that swept after every twelfth message, with directories of three names, was run through the real folder tests. It showed that a directory whose names were forgotten kept old times,
+since a server tells those only by the directory's own listings. The simulated server tells them by the parent's too, which had hidden it.
+
 A wrong guess: that making a folder's files storable was one line. The search for stores through mappings looked only at pages in memory, and would have lost the others.
 
 ## What is left

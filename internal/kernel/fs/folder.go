@@ -65,7 +65,9 @@ type gateway struct {
 
 	// clock orders what is asked of servers and what is heard from them.
 	clock uint64
-	inbox []node.Request
+	// passedOverAt is when it was last told of a change of a directory that has no record, and may be dormant.
+	passedOverAt uint64
+	inbox        []node.Request
 	// inboxMovedAt is when its first request became that.
 	inboxMovedAt int64
 	// changed wakes all that wait for anything here.

@@ -18,13 +18,14 @@ import (
 type dormantFile struct {
 	stat foldermsg.Stat
 	news newsOrder
-	// wasListed says that it is a directory whose changes the server tells by listings of its own, which the chip has passed over since.
-	wasListed bool
 }
 
-// mayBeStale reports whether the file can have changed with no word of this name. One with several may have been written by another.
-func (d *dormantFile) mayBeStale() bool {
-	return d.wasListed || d.stat.Links > 1 && d.stat.Mode&abi.S_IFMT != abi.S_IFDIR
+// mayBeStale reports whether a file can have changed with no word of its dormant name. One with several may have been written by another.
+func (g *gateway) mayBeStale(d *dormantFile) bool {
+	if d.stat.Mode&abi.S_IFMT == abi.S_IFDIR {
+		return d.news.last < g.passedOverAt
+	}
+	return d.stat.Links > 1
 }
 
 // isOf reports whether the name still stands for the same file.
@@ -71,7 +72,7 @@ func (g *gateway) wake(n *node.Node, f *folder, at hostName) {
 		return
 	}
 	n.Charge(256)
-	name, inDoubt := g.recogniseAt(f, Entry{}, &dormant.stat), dormant.mayBeStale()
+	name, inDoubt := g.recogniseAt(f, Entry{}, &dormant.stat), g.mayBeStale(dormant)
 	switch known := g.files.Look(name); {
 	case known == nil:
 		name = g.addFile(n, f, &dormant.stat)

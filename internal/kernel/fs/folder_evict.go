@@ -181,7 +181,7 @@ func (e *eviction) finish(t *node.Task, g *gateway) {
 func (g *gateway) putToSleep(n *node.Node, at hostName, e Entry, stat foldermsg.Stat) uint64 {
 	file := g.files.Look(e.Inode)
 	stat.ID, stat.Version, stat.Target, stat.Shift, stat.Traits = file.seen.ID, file.seen.Version, file.target, file.shift, e.Traits
-	dormant := &dormantFile{stat: stat, news: file.news, wasListed: file.directory != nil && len(file.directory.checks) > 0}
+	dormant := &dormantFile{stat: stat, news: file.news}
 	if !g.putDormant(n, at, dormant) {
 		return 0
 	}

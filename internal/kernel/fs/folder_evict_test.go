@@ -114,6 +114,23 @@ func TestASweepOfAFolderThatIsAwayLeavesWhatJobsWrote(t *testing.T) {
 	})
 }
 
+// The server tells of those by the directory's own listings, and not by its parent's.
+func TestADirectoryWhoseNamesAreForgottenKeepsItsTimes(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.host.write("sub/g", "")
+		c.dump(2, "/a")
+		c.shed()
+		sub := c.host.find("sub")
+		c.host.put("sub/g", nil)
+		sub.mtime = 1234
+		s.told[c.host.root]["sub"] = sub.stat()
+		c.check()
+		if stat := c.must(2, step(c.path("/a/sub").Stat)).(abi.Stat); stat.Mtime != sub.mtime {
+			t.Errorf("its time is %d, and the host's %d", stat.Mtime, sub.mtime)
+		}
+	})
+}
+
 // No server tells of what the chip itself has done.
 func TestADormantLinkShowsWhatWasWrittenByAnother(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {

@@ -99,8 +99,12 @@ func (m *listingMerge) asked() uint64 {
 func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 	if !m.begun {
 		m.giveBareNames(f)
-		if m.listing.Errno != 0 && m.question != nil || !m.findDirectory(t.Node, g, f) {
+		if m.listing.Errno != 0 && m.question != nil {
 			return nil
+		} else if !m.findDirectory(t.Node, g, f) {
+			m.begun, m.applied = true, true
+			m.passOver(t, g, f)
+			return m.refreshes.Wait()
 		}
 		m.begun, m.wereAwake = true, part.Of(t.Node).shards.Look(m.dir).awake()
 		if m.applied = m.listing.Errno != 0; m.applied {
@@ -181,6 +185,18 @@ func (m *listingMerge) findDirectory(n *node.Node, g *gateway, f *folder) bool {
 		g.packListing(f, key, m.listing)
 	}
 	return false
+}
+
+// passOver is for a listing whose names are not taken in. Nothing else tells of the directory's own times.
+func (m *listingMerge) passOver(t *node.Task, g *gateway, f *folder) {
+	switch l := m.listing; {
+	case l.Errno != 0 || l.Stat.Mode&abi.S_IFMT != abi.S_IFDIR:
+	case g.isDirectory(m.dir):
+		g.refresh(t, &m.refreshes, f, m.dir, &l.Stat, m.asked())
+	case !l.Whole:
+		g.clock++
+		g.passedOverAt = g.clock
+	}
 }
 
 // A difference is a name that stands for another file on the host than on the chip, or has other Traits. stat is nil if it stands for none there.
