@@ -22,6 +22,7 @@ type inheritance struct {
 	calls    []*hostCall
 	lastCall uint64
 	pipes    []*inheritedPipe
+	pipeRead bool // by a guest, at some time
 	outlets  outlets
 	// programs are the host's that run for the job now.
 	programs    []*RunOnHost
@@ -182,7 +183,7 @@ func (h *hostCall) step(t *node.Task) error {
 	}
 	switch {
 	case h.result != nil:
-	case h.withdrawn || j.client == nil || j.client.peer != j.starter:
+	case h.withdrawn || j.client == nil || j.client.peer != j.starter || j.needsNoAnswers(t):
 		in.calls = slices.DeleteFunc(in.calls, func(other *hostCall) bool { return other == h })
 		h.result = &message.DescriptorResult{Errno: abi.EIO}
 		return nil
