@@ -247,3 +247,15 @@ func TestAKillDoesNotWaitForAStoppedEmulator(t *testing.T) {
 		kill -CONT $commands; wait`)
 	expect(t, "the status of the kill, and the processes that are left", got, "0\n0\n")
 }
+
+func TestCtrlCEndsAnEmulatedProgramThatHasLeftItsGroup(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "3")
+	for _, call := range []string{"setpgid", "setsid"} {
+		s, _ := beginOnTerminal(t, emulatorScript(t, chip, "rookery-riscv64", "$Q $P/static "+call+" spin; echo status $?."))
+		s.await("spinning")
+		s.enter("\x03")
+		s.await("status 130.")
+		s.ends(0)
+	}
+}

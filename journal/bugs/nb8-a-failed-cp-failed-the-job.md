@@ -10,6 +10,6 @@
 
 **Test** `TestACopyThatDoesNotFitFailsAlone`.
 
-**Cost** An `open`, an `fsync` and a `close` for each file that is copied in.
+**Cost** An `open`, an `fsync` and a `close` for each file that is copied in. 1,500 small files into a folder took 22 s, and 14 to 17 s before, on a crowded host; into `/tmp` no change showed.
 
 **Left** The refused draft's copy stays in `rookery-results-*`. A directory that the host refuses still fails the job too.

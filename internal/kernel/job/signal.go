@@ -85,6 +85,10 @@ func (s *signalling) send(t *node.Task) error {
 	if err != nil || group == root.Group {
 		return err
 	}
+	// A Ctrl-C that misses it would have given the user the terminal back, by ending the command's parent. Here only the job's end can.
+	if s.Number == 0 && !s.job.streams.hadJobControl(t.Node) {
+		info.Signal = abi.SIGINT
+	}
 	return proc.SignalGroup(t, &s.following, group, info, nil)
 }
 
