@@ -295,6 +295,24 @@ func TestIdleJobsHoldUpNobody(t *testing.T) {
 			c.begin(0, 32<<10, "take 30000, free, await 0, take 30000, post 1")
 			c.begin(0, 32<<10, "take 30000, post 0, await 1")
 		},
+		"one that has not begun, beside one that has all": func(c *promising) {
+			c.begin(0, 47<<10, "take 45000, await 0")
+			c.begin(0, 4<<10, "take 1000, post 0")
+		},
+		"a long read ends with its process": func(c *promising) {
+			c.begin(0, 4<<10, "sleep 1000, read 40000")
+			most, began := uint64(0), c.Now()
+			c.note(c.RunUntil(func() bool {
+				for _, n := range c.nodes() {
+					most = max(most, vm.Of(n).Used())
+				}
+				return c.Now().Sub(began) > 5*time.Second
+			}))
+			if c.ends[0]() == nil || most > 16<<20 {
+				c.note(fmt.Errorf("a job of 4 MiB has lived, or has had %d", most>>20))
+			}
+			c.ends = nil
+		},
 		"a long read waits its turn": func(c *promising) {
 			parked(c, "read 29000")
 			var used uint64

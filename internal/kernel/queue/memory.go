@@ -13,6 +13,7 @@ import (
 // job that is behind it, as in a pipeline of two. So while others wait, one that has stopped growing becomes dormant: it gives
 // back what it does not use, and is parked and queues again if it grows after all. If all that have memory are then idle or parked, they
 // may be waiting for each other. So the first that is parked gets its whole limit, and what does not fit is a debt (../promise.go).
+// If none is parked, the next begins with a little, until the debt is as large as the pool.
 
 func init() { codec.Register((*Reservation)(nil), askUnclaimed{}) }
 
@@ -174,6 +175,8 @@ func (d *dispatcher) shareMemory(t *node.Task) {
 		case stuck && room > e.Has+spare+leeway: // they may be waiting for it
 			bytes = room - spare
 		case stuck && e.Has > 0 && !slices.ContainsFunc(entries, computes):
+		case stuck && taken < 2*size && !slices.ContainsFunc(entries, computes): // it is parked if that is too little
+			bytes = min(bytes, spare+leeway)
 		default:
 			first = false
 			continue

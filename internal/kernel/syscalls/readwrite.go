@@ -257,7 +257,9 @@ func (x *transfer) take(c *Call) error {
 	if err := x.reading.awaitFile(c); err != nil {
 		return err
 	}
-	if x.done > 0 && !c.Ask.Begun() && x.reading.alone == nil { // or else the file's writers would wait too
+	if x.done > 0 && !c.Ask.Begun() && c.Task.Killed() {
+		return abi.EINTR
+	} else if x.done > 0 && !c.Ask.Begun() && x.reading.alone == nil { // or else the file's writers would wait too
 		if err := c.Thread.AwaitMemory(); err != nil {
 			return err
 		}
