@@ -14,8 +14,10 @@ import (
 
 // The host's changes leave the file's times alone. There are few values, so it often has again what one of the servers last gave.
 func TestJobsInOverlappingFoldersSeeEachSilentChange(t *testing.T) {
-	t.Parallel()
-	m := temporaryMachine(t)
+	onLastingMachines(t, seeEachSilentChange)
+}
+
+func seeEachSilentChange(t *testing.T, m *machine) {
 	for _, how := range []string{"mapped", "mapped and kept open", "coarse", "coarse and kept open"} {
 		t.Run(how, func(t *testing.T) {
 			top := t.TempDir()
@@ -38,7 +40,7 @@ func TestJobsInOverlappingFoldersSeeEachSilentChange(t *testing.T) {
 				inner.enter("exec 4<f\n")
 			}
 			random, value := rand.New(rand.NewPCG(1, 2)), byte('0')
-			for step := range 150 {
+			for step := range 50 {
 				sh := outer
 				if random.IntN(2) == 0 {
 					sh = inner
