@@ -36,4 +36,13 @@ A wrong guess: that making a folder's files storable was one line. The search fo
 - By reading: a watch or a bind mount of a file that is evicted between its lookup and the call's next step takes it for removed. The older eviction had that too.
 
 ## Costs
+Two runs each, on four shared cores, before and after:
+
+| | before | after |
+|---|--:|--:|
+| first walk of 50,000 files, with a `stat` of each | 2.6 s, 2.2 s | 2.9 s, 2.4 s |
+| second walk | 1.1 s, 1.1 s | 1.6 s, 1.4 s |
+| 300 MiB of outputs, if they are stored beyond 32 MiB as in a volume | 2.5 s, 1.7 s | 4.5 s, 2.8 s |
+
+So outputs are stored only for want of memory. The walks have not been profiled.
 Names in a directory of over 16,384 wake 128 at a time. A linked file that has been dormant costs a question to the host when it wakes, one for all that wake together.

@@ -131,6 +131,23 @@ func TestADirectoryWhoseNamesAreForgottenKeepsItsTimes(t *testing.T) {
 	})
 }
 
+func TestADirectoryThatALostServerMadeIsWatchedByTheNext(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.fault = func() {
+			if c.host.find("made") != nil {
+				c.fault = nil
+				c.kill(s)
+				c.attach(s)
+			}
+		}
+		c.must(2, c.path("/a/made").mkdir())
+		c.dump(2, "/a/made")
+		c.host.write("made/f", "the host's")
+		c.check()
+		c.wantText(2, "/a/made/f", "the host's")
+	})
+}
+
 // No server tells of what the chip itself has done.
 func TestADormantLinkShowsWhatWasWrittenByAnother(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {

@@ -43,7 +43,7 @@ type nameChange struct {
 	flush         node.Ask
 	flushDoomed   node.Ask
 	kept, links   node.Round
-	number        uint64
+	number, term  uint64 // the latter is the server's when it was recorded
 	done, settled bool
 	errno         abi.Errno
 	// made and mirrored are from the Result, and check is the question that the latter leads to.
@@ -167,6 +167,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	g.closeDoomed(n, f, c.doomed())
 	g.record(n, f, entry)
 	c.countMoving(g, 1)
+	c.term = f.journal.term
 	c.number, f.journal.awaiting = entry.message.Number, append(f.journal.awaiting, c)
 	g.send(n, f)
 	return nil
@@ -264,6 +265,9 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 		}
 		if moved.isDir() {
 			g.noteListed(f, moved.Inode, c.volume.Mount)
+			if f.journal.term != c.term { // an earlier server may have made it, and then this one does not watch it
+				g.files.Get(moved.Inode).directory.distrust(f.number)
+			}
 		}
 	case foldermsg.Link:
 		g.link(moved.Inode, to)

@@ -225,7 +225,9 @@ func (in *inode) pages(n *node.Node) *vm.Object {
 		in.object.StartAt(in.PackPage)
 		in.Object = in.object.ID()
 		in.setContent(image.Hash{}, foldermsg.Pack{})
-		if in.storable {
+		if in.storable && in.live != nil {
+			in.object.MayStoreIfShort()
+		} else if in.storable {
 			in.object.MayStore()
 		}
 	}

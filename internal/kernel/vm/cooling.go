@@ -23,7 +23,7 @@ const (
 	written
 	// mapped: only for want of memory, until the file is closed.
 	mapped
-	// resident: only for want of memory. It has been run, and probably will be again, or fallocate has given it frames.
+	// resident: only for want of memory. It has been run, and probably will be again, or fallocate has given it frames, or it is a live folder's.
 	resident
 )
 
@@ -59,6 +59,9 @@ func (c *cooling) isOverdue(warm int) bool { return c.written.frames > warm }
 
 // MayStore lets a file's pages go to the disk. It is for the home, before any is written.
 func (o *Object) MayStore() { o.tier = written }
+
+// MayStoreIfShort is MayStore for a file that has another place on a disk, so that only want of memory is a reason.
+func (o *Object) MayStoreIfShort() { o.tier = resident }
 
 // Closed says that the file is no longer open at its home, and so is not mapped there.
 func (o *Object) Closed() {
