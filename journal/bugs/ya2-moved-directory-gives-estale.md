@@ -10,6 +10,8 @@
 
 **Tests** `TestNoCallLosesARaceWithTheHost`.
 
-**Cost** An `ESTALE` that is the host's own takes 256 round trips, and not 8.
+**Cost** None.
+
+**A wrong turn** The first fix allowed 256 tries in vain. Where folders overlap, the chip's names can stay out of date until a listing gives up, and in 2 of 2,000 seeds of `TestTheChipEndsAsTheHostAfterARace` calls then took over 100,000 steps. They did end. It is 8 again. Why the names stay out of date was not traced.
 
 **What is left** Calls still go by path, so they crawl while the host renames a directory above them faster than a round trip.

@@ -439,7 +439,7 @@ func (r *fetcher) step(t *node.Task, g *gateway) error {
 				continue
 			}
 			at, beneath := g.nameIn(r.folder, file)
-			if r.question.err != abi.ESTALE || !beneath || r.race.isLost(g, at.Dir) {
+			if r.question.err != abi.ESTALE || !beneath || r.race.isLost(g, questionsInVain, at.Dir) {
 				return r.question.err
 			}
 			g.doubtPath(t.Node, r.folder, at)

@@ -331,7 +331,7 @@ func (l *lister) step(t *node.Task, g *gateway) error {
 			l.question, l.needs, l.all = nil, lacks+lacks/16, true // it may be growing
 			continue
 		}
-		if err != abi.ESTALE || dir == nil || l.race.isLost(g, dir.parent()) {
+		if err != abi.ESTALE || dir == nil || l.race.isLost(g, questionsInVain, dir.parent()) {
 			return err
 		}
 		l.question = nil

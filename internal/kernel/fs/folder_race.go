@@ -6,8 +6,9 @@ import "rookery/internal/kernel/node"
 //
 // Invariant: a try counts only if the host has left the path alone since the last. The error is then the host's own, as on NFS.
 
-// mostInVain is how many such tries there may be in a row. The host's clock may take some to tick.
-const mostInVain = 256
+// These are how many such tries there may be in a row. A question gives up early, since its tries can be what keeps the chip's names out of
+// date where folders overlap, and its call then starts again. A change of names has no such second chance.
+const questionsInVain, changesInVain = 8, 256
 
 // A race is the tries for one path.
 type race struct {
@@ -17,7 +18,7 @@ type race struct {
 }
 
 // isLost follows a try that has met ESTALE beneath a directory, and reports whether it was the last.
-func (r *race) isLost(g *gateway, dirs ...node.Name) bool {
+func (r *race) isLost(g *gateway, most int, dirs ...node.Name) bool {
 	var way int64
 	for _, dir := range dirs {
 		g.eachAbove(dir, func(_ node.Name, above *hostFile) { way += above.seen.Version.Ctime })
@@ -26,7 +27,7 @@ func (r *race) isLost(g *gateway, dirs ...node.Name) bool {
 		*r = race{way: way}
 	}
 	r.inVain++
-	return r.inVain > mostInVain
+	return r.inVain > most
 }
 
 // losesRace is isLost for a change of names, whose call remembers nothing when it starts again.
@@ -36,7 +37,7 @@ func (f *folder) losesRace(g *gateway, names [2]hostName) bool {
 		f.races = map[[2]hostName]race{}
 	}
 	r := f.races[names]
-	lost := r.isLost(g, names[0].Dir, names[1].Dir)
+	lost := r.isLost(g, changesInVain, names[0].Dir, names[1].Dir)
 	if f.races[names] = r; lost {
 		delete(f.races, names)
 	}
