@@ -95,6 +95,42 @@ func TestOnlyWhatIsInUseOutlastsASweep(t *testing.T) {
 	})
 }
 
+func TestASweepOfAFolderThatIsAwayLeavesWhatJobsWrote(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.wantText(2, "/a/f", "old")
+		c.write(2, "/a/sub/made", 0, "the job's")
+		c.sync(Durable)
+		c.rest()
+		c.kill(s)
+		c.sweep()
+		c.rest()
+		if left := gatewayPart.Of(c.Nodes[testGateway]).files.Len(); left != 3 {
+			t.Errorf("%d files are left, want the job's and two directories", left)
+		}
+		c.host.write("f", "changed")
+		c.attach(s)
+		c.check()
+		c.wantText(2, "/a/f", "changed")
+	})
+}
+
+// The server tells of those by the directory's own listings, and not by its parent's.
+func TestADirectoryWhoseNamesAreForgottenKeepsItsTimes(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.host.write("sub/g", "")
+		c.dump(2, "/a")
+		c.shed()
+		sub := c.host.find("sub")
+		c.host.put("sub/g", nil)
+		sub.mtime = 1234
+		s.told[c.host.root]["sub"] = sub.stat()
+		c.check()
+		if stat := c.must(2, step(c.path("/a/sub").Stat)).(abi.Stat); stat.Mtime != sub.mtime {
+			t.Errorf("its time is %d, and the host's %d", stat.Mtime, sub.mtime)
+		}
+	})
+}
+
 // No server tells of what the chip itself has done.
 func TestADormantLinkShowsWhatWasWrittenByAnother(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
