@@ -147,6 +147,7 @@ type inode struct {
 	storable  bool   // its pages may go to the disk
 	streamed  uint32 // the bytes of its stretches so far
 	writeHint uint8
+	anonymous bool // NewAnonymous has made it
 	linkable  bool // though it has no link, since it has never had a name
 	// recordsCount says that its names and extended attributes count against its volume's quota.
 	recordsCount bool
@@ -276,6 +277,7 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 		}
 		in.cutTrail(n)
 		s.inodes.Delete(name)
+		s.anonymous -= count(in.anonymous)
 		s.cached -= count(in.live != nil && in.live.listed)
 		if d := in.directory; d != nil && d.parentHold.Cap != (caps.Cap{}) {
 			d.parentHold.Drop(n)

@@ -307,11 +307,17 @@ func AwaitInode(t *node.Task) error {
 	return vm.Of(t.Node).AwaitRoom(t, inodeOverhead)
 }
 
+// HasRoomForAnonymous goes before NewAnonymous. A mapping does not wait for the pool, so the core's memory bounds them, as it does other tables.
+func HasRoomForAnonymous(n *node.Node) bool {
+	return !Full(n) && uint64(part.Of(n).anonymous) < n.Self().Memory/inodeOverhead
+}
+
 // NewAnonymous makes the backing of a shared anonymous mapping. It is freed with the last reference to
 // its Right, of which it comes with one.
 func NewAnonymous(n *node.Node, size int64) vm.Source {
 	made, in := Ref{Volume{Kind: Anonymous}, n.NewName()}, newInode(n, abi.S_IFREG|0o777)
-	in.Links, in.opens, in.Size = 0, 1, size
+	in.Links, in.opens, in.Size, in.anonymous = 0, 1, size, true
+	part.Of(n).anonymous++
 	part.Of(n).inodes.Set(made.Inode, in)
 	return unnamed(made).keep(n, vm.Source{Object: in.pages(n).ID(), Transient: true, Path: "/dev/zero (deleted)", Device: made.Volume.device(), Inode: made.number()})
 }

@@ -30,8 +30,8 @@ type state struct {
 	longWrites map[node.Name]*longWrite
 	// names is the weight of the shards here, but for live folders', whose hosts bound them. cached counts the inodes that came from hosts.
 	names, cached int
-	// dormant adds up those of the shards.
-	dormant int
+	// dormant adds up those of the shards, and anonymous counts the inodes that are.
+	dormant, anonymous int
 
 	// What is granted to this kernel. It may be forgotten at any time, without a word to the home.
 	views        map[node.Name]*view // by directory
@@ -116,7 +116,7 @@ func (v *Volume) checkIndex(n *node.Node) error {
 // the shared volume is empty.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	left := s.inodes.Len() + s.shards.Len() + s.names + s.cached + len(s.uses) + len(s.openOfBase) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
+	left := s.inodes.Len() + s.shards.Len() + s.names + s.cached + s.anonymous + len(s.uses) + len(s.openOfBase) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
 	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.volumeWriters) + len(s.stakes) + len(s.longWrites) + len(s.reliances)
 	left += folderLeftovers(n) + namespace.Leftovers(n) + len(s.changedFirsts) + len(s.mountUsers)
 	for which := range tops {

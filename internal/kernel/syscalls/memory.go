@@ -189,7 +189,7 @@ func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 	}
 	if source.Zeros() && change.Shared {
 		through, revocable := source.Right.(caps.Cap)
-		if fs.Full(c.Node) {
+		if !fs.HasRoomForAnonymous(c.Node) {
 			if revocable {
 				through.Release(c.Node)
 			}
