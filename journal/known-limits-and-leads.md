@@ -313,6 +313,6 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N100 | A folder's outputs and names count as memory, so a large build gets `ENOSPC` | Fixed: outputs go to the disk, and the cache [gives way](a-folders-cache-asks-first.md). The store still keeps each version that was read |
 | lead | Hard links on many kernels pass `--host-memory` | Fixed: further names count, and ask for room ([xa5](bugs/xa5-files-were-refused-with-memory-free.md)) |
 | N123 | the recorder no longer judged that both versions of a conflict are kept | fixed: experiments/recorder is the stricter one that a model wrote to test c3ad71be. At dd95783c it made 25,547 assertions under 123 faults, and only ra6 failed |
-| N60 | A process with no room for four copies is killed | On three hosts or more it now needs [two on each disk](bugs/ma3-five-seats-need-six-copies.md). One host, and the `SIGBUS`, were not tried |
+| N60 | A process with no room for four copies is killed | On three hosts or more it is not killed if it has [three on each disk](bugs/ma3-five-seats-need-six-copies.md). One host, and the `SIGBUS`, were not tried |
 | lead | A `give-up` on one machine that is killed after setting the chip aside lets `up` make an empty one | Not shown, by reading: `up` refuses a folder that has `given-up` and no chip, as `TestNoEmptyChipSucceedsOneGivenUp` checks |
 | lead | An upgrade on many hosts that is interrupted while it has resumed a chip of 0.4.0 stops that unsaved | True by reading, and not tried. That chip is resumed only for a job that runs, so a save would not help, and the shares end with the commands. It takes a removal, a checkpoint and more work there since the resumption |

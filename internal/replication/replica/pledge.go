@@ -9,7 +9,8 @@ import (
 
 // A leader that has asked nobody leaves room on its own disk for every seat's copy of a checkpoint, since other hosts' leaders put as much
 // there. If that is too much, it asks the seats on other hosts to pledge the room on theirs, and then counts only those that share its disk.
-// spec/room is the model.
+// It asks only once its log, with the room to write that again, takes as much as the checkpoint would, or is about to get the machine told to
+// shrink. Merely to shorten a replay it may not take the room in which other kernels' logs live. spec/room is the model.
 //
 // Invariant: a seat claims what it pledges, by the rule that a leader would use for its own checkpoint, until it is offered that or is
 // no longer asked. So a checkpoint that rests on pledges takes no room that another host has kept for its logs or its spare copy.
@@ -99,6 +100,7 @@ func (v *saver) seekPledges(p *progress, t *tracker) {
 	inVain := c.plea.size > 0 && v.countPledges(t) && c.covers == 0
 	if !v.next && v.saving == nil {
 		o, needed := v.needsPledges(p)
+		needed = needed && (2*v.entered >= o.growth || v.isPressed())
 		if c.plea.size > 0 && (inVain || !needed) { // two leaders that each kept what the other lacks would wait for ever
 			c.plea, c.covers, c.askAt = plea{}, 0, v.room.retryAt()
 			t.plead(c.plea)
@@ -136,12 +138,6 @@ func (v *saver) needsPledges(p *progress) (o reservation, needs bool) {
 		o, needs = v.chooseWithin(p, v.beside(), math.MaxInt64)
 	}
 	return o, needs && o.growth > 0
-}
-
-// lacksOnlyPledges reports that no other leader would do better.
-func (v *saver) lacksOnlyPledges(p *progress) bool {
-	_, needs := v.needsPledges(p)
-	return needs
 }
 
 // countPledges reports whether the seats have answered, or have had the time to. It wants pledges from most, and a refusal from none,

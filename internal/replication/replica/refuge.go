@@ -75,7 +75,7 @@ func (g *group) onAskRoom(seat int, a *askRoom) {
 	if g.berth.room.claimed {
 		own = g.berth.room.need
 	}
-	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.Log.Base.Size), live: a.bytes, forFiles: a.forFiles, pledged: true}
+	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.Log.Base.Size), live: a.bytes, forFiles: a.forFiles}
 	const margin = 4 // or the next write would send the kernel away again
 	r.need, r.others = Claim{Files: a.files + a.files/margin}, r.host.Claim(g.kernel, own).lasting()
 	answer := tellRoom{gaveUp: g.retreat.times > 0}
@@ -164,7 +164,7 @@ func (r *refuge) forFiles(t *tracker, v *saver, p *progress) (roomy []*backup) {
 // forCheckpoint returns the seats that could save what cannot be saved here, and whether it is time to go. It sets the saver's reprieved.
 func (r *refuge) forCheckpoint(t *tracker, v *saver, p *progress) (roomy []*backup, due bool) {
 	g, n := t.g, t.n
-	if v.hopelessSince == 0 || v.lacksOnlyPledges(p) {
+	if v.hopelessSince == 0 {
 		r.soughtSince, v.reprieved = 0, false
 		return nil, false
 	}

@@ -394,10 +394,11 @@ func TestAHeapNeedsRoomOnlyForTheSeatsOfEachDisk(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds.Each(4) {
 		c := beginCramped(t, sim.Options{Seed: seed, Capacity: 48 * mib, Hosts: 3 + 2*int(seed%2), Failures: 1 + int(seed%2), Lossy: seed%4 > 1})
-		c.grow(14*mib, 0)
+		c.grow(12*mib, 0)
+		c.stream(0, 7*mib)
 		c.must(c.RunFor(2 * time.Second))
 		for _, id := range c.Layout().Seats(0) {
-			if use := c.DiskUse(id); use < 14*mib {
+			if use := c.DiskUse(id); use < 12*mib {
 				t.Errorf("seed %d: instance %d has only %d bytes", seed, id, use)
 			}
 		}
@@ -410,19 +411,18 @@ func TestAHeapNeedsRoomOnlyForTheSeatsOfEachDisk(t *testing.T) {
 	}
 }
 
-// Every disk is to have a copy of each, and has room for those of one.
-func TestHeapsOfSeveralHostsDoNotAllTakeTheSameRoom(t *testing.T) {
+// Each disk has room for the copies of one heap, or for the logs of all three.
+func TestNoHeapIsSavedInTheRoomOfOthersLogs(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds.Each(4) {
 		c := beginCramped(t, sim.Options{Seed: seed, Capacity: 48 * mib, Hosts: 3, Lossy: seed%4 > 1})
 		c.grow(14*mib, 0, 1, 2)
-		c.must(c.RunFor(5 * time.Second))
-		saved := 0
 		for kernel := range 3 {
-			saved += c.DiskUse(kernel) / (14 * mib)
+			c.stream(kernel, 3*mib)
 		}
-		if c.unharmed(); saved != 1 || c.takeovers() != 0 || c.disk != machine.DiskHasRoom {
-			t.Errorf("seed %d: %d are saved after %d take-overs, and the machines were told %d", seed, saved, c.takeovers(), c.disk)
+		c.streamFor(0, 8*time.Second)
+		if c.unharmed(); c.takeovers() != 0 || c.disk != machine.DiskHasRoom {
+			t.Errorf("seed %d: after %d take-overs the machines were told %d", seed, c.takeovers(), c.disk)
 		}
 	}
 }
