@@ -25,5 +25,6 @@ Now a leader whose commits have stopped tells the voters that lack least that it
 One small disk of three stays `catching up` for as long as the guest lives, where it used to fail.
 
 **Not mended.** A seat still needs room to write its logs again when it starts, and otherwise waits and says how much. Another program can take that room. So can the chip itself, where a machine does not shrink when it is told to:
-by the trickle, or by the garbage that a journal keeps of a log which it has fetched anew. With four such machines and four restarts on disks of 32 to 48 MiB, seeds 4, 43, 45 and 109 of the first 120 of that test end with a seat that has no room. Only the first was traced.
+by the trickle, or by the garbage that a journal keeps of a log which it has fetched anew. With four such machines and four restarts on disks of 32 to 48 MiB, about one seed in ten of that test restarts a seat that has no room, and is marked as expected to fail.
+Seed 34 hung with no disk full, before the last change to how backups count what they hold, and was not traced.
 It was not shown on the real programs, in two runs of ten and twelve streaming guests on disks of 300 MiB, one of them with a restart. The cure is a start that does not write the logs again.

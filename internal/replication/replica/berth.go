@@ -100,7 +100,7 @@ func (g *group) reserve(bytes, since int64) bool {
 func (g *group) isCramped() bool {
 	r := &g.berth.room
 	if s := g.store; r.need.Logs > 0 && s.Old != nil && s.Log.LastIndex() < s.Old.LastIndex() {
-		return r.exhausted()
+		return r.host.Free()-g.n.journal.Pending() < g.n.cfg.LogSpace/8+maxAppend // it comes as fast as the network brings it
 	}
 	return (r.need.Logs > 0 || g.hasOffer() && g.waitsForRoom()) && r.cramps(g.store.Log.Size)
 }

@@ -390,6 +390,9 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 	}
 	switch m.kind {
 	case pb.MsgApp:
+		if g.claimRoom(); g.berth.room.need.Logs > 0 {
+			g.drain() // or Raft could hold megabytes that the log does not show yet
+		}
 		if g.claimRoom(); m.term == g.term && g.overfull() && !g.trickles(m) {
 			return
 		}

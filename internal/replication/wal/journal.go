@@ -446,6 +446,14 @@ func (j *Journal) Tidy(tight bool) (oldFile string) {
 	return ""
 }
 
+// Pending is how many bytes the next commit will write. j may be nil.
+func (j *Journal) Pending() int64 {
+	if j == nil {
+		return 0
+	}
+	return int64(len(j.data))
+}
+
 // Live is the size of the logs. j may be nil.
 func (j *Journal) Live() (bytes int64) {
 	if j != nil {
