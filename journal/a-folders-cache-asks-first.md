@@ -25,7 +25,24 @@ cannot make a read stale. Both are done: the sweep drops whole files that are cl
 In its first run it found that the new eviction read a file's count of flushes after it had found the file synced, so a write between the two was evicted before the host's disk had it.
 It found nothing in the older code. With that mended, 400 seeds of each passed.
 
+A build that swept after every twelfth message, with directories of three names, was run through the real folder tests. It showed that a directory whose names were forgotten kept old times,
+since a server tells those only by the directory's own listings. The simulated server tells them by the parent's too, which had hidden it.
+
 A wrong guess: that making a folder's files storable was one line. The search for stores through mappings looked only at pages in memory, and would have lost the others.
 
+## What is left
+- Names that the host adds to a directory that is listed come in unasked. They go at the next sweep, unless the directory is open or has a file in use.
+- Only the gateway's own pool starts a sweep. On another host, the inodes of files that jobs have made there stay until then, and more are refused.
+- By reading: a watch or a bind mount of a file that is evicted between its lookup and the call's next step takes it for removed. The older eviction had that too.
+
 ## Costs
+Two runs each, on four shared cores, before and after:
+
+| | before | after |
+|---|--:|--:|
+| first walk of 50,000 files, with a `stat` of each | 2.6 s, 2.2 s | 2.9 s, 2.4 s |
+| second walk | 1.1 s, 1.1 s | 1.6 s, 1.4 s |
+| 300 MiB of outputs, if they are stored beyond 32 MiB as in a volume | 2.5 s, 1.7 s | 4.5 s, 2.8 s |
+
+So outputs are stored only for want of memory. The walks have not been profiled.
 Names in a directory of over 16,384 wake 128 at a time. A linked file that has been dormant costs a question to the host when it wakes, one for all that wake together.
