@@ -268,6 +268,14 @@ func (v *saver) isPressed() bool {
 	return v.room.cramps(v.entered) || v.burden == overweight || v.room.famine.uncut
 }
 
+// isWronged reports that but for other programs a checkpoint would fit, or nothing would press for one. The second goes by the last
+// reading, as isPressed does, since the room may have gone after the last refusal.
+func (v *saver) isWronged() bool {
+	r := &v.room
+	otherwise := v.burden == overweight || r.famine.uncut || r.famine.cramped
+	return v.wronged || !otherwise && r.cramps(v.entered) && r.crampIsUsurped()
+}
+
 // overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint can cut it.
 // Once the machine has been told, it gets a moment to shrink, and if it does not there is no hurry to tell it again.
 func (v *saver) overrun() bool {
@@ -281,7 +289,7 @@ func (v *saver) overrun() bool {
 
 // awaitsRoom reports that the machine would have been told to shrink, if the disk were its own.
 func (v *saver) awaitsRoom() bool {
-	return v.isHopeless() && (v.wronged && v.isPressed() || v.room.famine.wronged)
+	return v.isHopeless() && (v.isWronged() && v.isPressed() || v.room.famine.wronged)
 }
 
 // tell adds what the machine should know of the disk to a window's inputs.
@@ -290,7 +298,7 @@ func (v *saver) tell(inputs []input, p *progress) []input {
 	if overrun {
 		v.overrunAt, v.overrunSize = v.n.now, v.refusedSize
 	}
-	return v.room.tell(inputs, overrun && !v.wronged, v.next, p.hints.InChunks > 0)
+	return v.room.tell(inputs, overrun && !v.isWronged(), v.next, p.hints.InChunks > 0)
 }
 
 // brake follows a window that has so many bytes of mail. It slows a log that is about to fill the disk, but stops it only at the last, since

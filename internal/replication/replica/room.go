@@ -245,6 +245,9 @@ func (r *room) isLong(log int64) bool { return r.host != nil && log > 2*r.n.cfg.
 // cramps reports that a log is about to take what is kept for the others.
 func (r *room) cramps(log int64) bool { return r.isLong(log) && r.forLogs() < r.n.cfg.LogSpace }
 
+// crampIsUsurped reports that the logs would have their room, but for other programs.
+func (r *room) crampIsUsurped() bool { return r.forLogs()+r.usurped() >= r.n.cfg.LogSpace }
+
 // exhausted reports that long logs may not grow at all.
 func (r *room) exhausted() bool { return r.free < r.n.cfg.LogSpace/8 }
 

@@ -129,22 +129,54 @@ type usurpedRoom struct{ freeRoom }
 
 func (usurpedRoom) Usurped(int64) int64 { return 1 << 30 }
 
+// refusedSaver has found no room for a checkpoint for so long that it is hopeless.
+func refusedSaver(t *testing.T, disk Room, entered, unsaved int64) (*saver, *progress) {
+	const mib = 1 << 20
+	n := &Node{cfg: Config{Layout: Layout{Kernels: 3}, MaxLog: 4 * mib, LogSpace: 96 * mib, Room: disk, Rand: rand.New(rand.NewPCG(0, 0))}}
+	v := &saver{n: n, store: &wal.Store{Log: wal.EmptyLog(snapshot.Checkpoint{})}}
+	v.budget = budget{room: newRoom(&group{n: n, seats: []int{0, 1, 2}}), entered: entered}
+	p := &progress{unsaved: unsaved}
+	for _, n.now = range []int64{second, 2*second + roomGrace} {
+		if v.room.read(v.claim(p)); v.fits(p) {
+			t.Fatal("the checkpoint fits")
+		}
+	}
+	return v, p
+}
+
 func TestOthersAreBlamedThoughTheLogGetsLongBetweenTwoRefusals(t *testing.T) {
 	const mib = 1 << 20
 	for disk, blamed := range map[Room]bool{freeRoom(50 * mib): false, usurpedRoom{50 * mib}: true} {
-		n := &Node{cfg: Config{Layout: Layout{Kernels: 3}, MaxLog: 4 * mib, LogSpace: 96 * mib, Room: disk, Rand: rand.New(rand.NewPCG(0, 0))}}
-		v := saver{n: n, store: &wal.Store{Log: wal.EmptyLog(snapshot.Checkpoint{})}}
-		v.budget = budget{room: newRoom(&group{n: n, seats: []int{0, 1, 2}}), entered: 7 * mib}
-		p := &progress{unsaved: 25 * mib}
-		for _, n.now = range []int64{second, 2*second + roomGrace} {
-			if v.room.read(v.claim(p)); v.fits(p) {
-				t.Fatal("the checkpoint fits")
-			}
-		}
+		v, p := refusedSaver(t, disk, 7*mib, 25*mib)
 		v.entered = 9 * mib
 		v.tell(nil, p)
 		if kills := v.room.told == machine.DiskIsOverrun; kills == blamed || v.awaitsRoom() != blamed {
 			t.Errorf("others are to blame: %t; the machine must shrink: %t; it waits: %t", blamed, kills, v.awaitsRoom())
+		}
+	}
+}
+
+// The heap would not fit on the whole disk either, but its log would.
+func TestOthersAreBlamedForTheRoomOfALog(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		disk    Room
+		entered int64
+		burden  burden
+		famine  famine
+		kills   bool
+	}{
+		{disk: usurpedRoom{20 * mib}, entered: 9 * mib},
+		{disk: freeRoom(20 * mib), entered: 9 * mib, kills: true},
+		{disk: usurpedRoom{20 * mib}, entered: 1000 * mib, kills: true},
+		{disk: usurpedRoom{20 * mib}, entered: 9 * mib, burden: overweight, kills: true},
+		{disk: usurpedRoom{20 * mib}, entered: 9 * mib, famine: famine{uncut: true}, kills: true},
+	} {
+		v, p := refusedSaver(t, c.disk, c.entered, 2000*mib)
+		v.burden, v.room.famine = c.burden, c.famine
+		v.tell(nil, p)
+		if kills := v.room.told == machine.DiskIsOverrun; kills != c.kills || v.awaitsRoom() == c.kills {
+			t.Errorf("%+v: the machine must shrink: %t; it waits: %t", c, kills, v.awaitsRoom())
 		}
 	}
 }

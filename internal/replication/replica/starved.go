@@ -52,7 +52,7 @@ func (g *group) tellOfCramps() {
 	}
 	g.refusedAt, b.tellAt = g.n.now, r.retryAt()
 	g.n.reached(b.tellAt) // so that the Node steps then
-	g.send(seatOf(g.leaderID), frameStarved, &starvation{uncut: true, cramped: r.forLogs()+r.usurped() < g.n.cfg.LogSpace, pace: r.timeFor(paceUnit)})
+	g.send(seatOf(g.leaderID), frameStarved, &starvation{uncut: true, cramped: !r.crampIsUsurped(), pace: r.timeFor(paceUnit)})
 }
 
 func (t *tracker) onStarved(seat int, s *starvation) {
