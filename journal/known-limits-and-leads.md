@@ -316,3 +316,13 @@ A model listed 138 ways of failing that 0.4.0 admitted, as N1 to N138, and its t
 | N60 | A process with no room for four copies is killed | On three hosts or more it is not killed if it has [three on each disk](bugs/ma3-five-seats-need-six-copies.md). One host, and the `SIGBUS`, were not tried |
 | lead | A `give-up` on one machine that is killed after setting the chip aside lets `up` make an empty one | Not shown, by reading: `up` refuses a folder that has `given-up` and no chip, as `TestNoEmptyChipSucceedsOneGivenUp` checks |
 | lead | An upgrade on many hosts that is interrupted while it has resumed a chip of 0.4.0 stops that unsaved | True by reading, and not tried. That chip is resumed only for a job that runs, so a save would not help, and the shares end with the commands. It takes a removal, a checkpoint and more work there since the resumption |
+
+These were seen or suspected by the models that tried those fixes:
+- Once, as two jobs with folders ended on a full chip, three other jobs printed nothing for 50 s, and were listed as `running`. Eleven more runs did not repeat it.
+- On ten hosts, one job that read a folder held up three others for 114 s or more.
+- With no disk for pages, hogs of `MAP_POPULATE` and of copies on write took a host of 512 MiB to 640 or 700, and to 593 or 643 before.
+- By reading, a job whose limit is over a pool can hold two pools on another host.
+- After `setpgid` under make, a read of the terminal fails at once, where under qemu-user it stops the program.
+- A full chip refuses a new `--dir` with `ENOSPC` and the advice to give another place.
+- Once, during a conflict in a folder, the host's `open` of that file gave `ENOENT`.
+- `cp` of 400 files into a folder takes twice as long since each draft is synced.

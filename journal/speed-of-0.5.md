@@ -48,6 +48,14 @@ A later set had one: 32 EPYC cores, seed 90211, the two commits in turn. All of 
 
 No difference shows. qemu-user made 19,900 and 20,800 there, but was timed only as the machine started, so no higher multiple is claimed.
 
+The same again after the fixes for memory, disk and caches, which include one more sync before output. All of the day was made in each run. The machine grew quiet during the set, which favours the later run of a pair, and qemu-user's time was not kept.
+
+| pair | c3ad71be: `workday`, thousand jobs an hour | p99, ms | `build` | wait, s | 580dd1e3: `workday` | p99, ms | `build` | wait, s |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 45.6 | 623 | 106 | 124 | 52.5 | 188 | 113 | 49 |
+| 2 | 73.8 | 148 | 119 | 11 | 97.3 | 138 | 142 | 0.3 |
+| 3 | 82.8 | 140 | 152 | 0.4 | 87.8 | 139 | 155 | 0.4 |
+
 The same runs, in seconds. The archive is the image's `/usr/include`: 3,454 names and 24 MB, read from the volume. Each `tar x` includes 0.05 s for `exec`, and was stopped after 20 s.
 
 | round | commit | make | ninja | make | ninja | `tar x`, a volume | a folder on ext4 |

@@ -21,11 +21,11 @@ func TestAJobWaitsForAFullDiskThatIsNotItsFolders(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			dir := folderWith(t, "mkdir -p store job/sub; echo sound >job/sub/f; mkfifo go; cp "+rookery(t).Path+" "+compile(t, crossCompiler, "testdata/patient.c")+" .")
+			dir := folderWith(t, "mkdir -p store job/sub; echo sound >job/sub/f; mkfifo go; cp "+rookery(t).Path+" "+compile(t, crossCompiler, "testdata/outwaits.c")+" .")
 			script := `export ROOKERY_HOME=$PWD/store TMPDIR=$PWD HOME=$PWD; mount -t tmpfs -o size=400m,mode=700 none ` + c.disk + `
 				./rookery up --state chip --kernels 3
 				trap './rookery down --state chip' EXIT
-				./rookery exec --state chip --dir job ./patient <>go >out 2>said &
+				./rookery exec --state chip --dir job ./outwaits <>go >out 2>said &
 				until [ -s out ]; do sleep 0.05; done
 				fallocate -l $(df -B1 --output=avail ` + c.disk + ` | tail -1) ` + c.disk + `/filler; echo >go
 				until ./rookery jobs --state chip --json | grep -q '"waits_for": *"folder"' && grep -q "` + c.said + `" said; do kill -0 $!; sleep 0.1; done

@@ -107,4 +107,6 @@ func TestAnArchivesFilesInRootAreNotHiddenByAnEmptyDirectory(t *testing.T) {
 	run(t, on(t, old, "exec", "--image", plain, "sh", "-c", "echo mine >/root/file")) // as each job did up to 0.4.0
 	run(t, on(t, old, "export", archive))
 	expect(t, "the new chip's /root", run(t, on(t, upWith(t, own, "--from", archive), "exec", "cat", "/root/file")), "mine\n")
+	c := (&cluster{t: t, home: own, flags: []string{"--from", archive}}).found(3, equalCores(3))
+	expect(t, "that of a chip of hosts", run(t, on(t, c.hosts[1], "exec", "cat", "/root/file")), "mine\n")
 }

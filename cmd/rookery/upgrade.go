@@ -231,6 +231,7 @@ func serveShare(ctx context.Context, share chip.Share, dir string, flags *chipFl
 	}
 	defer contents.Close()
 	share.Image, share.Tree, share.LastJobID = opts.Image, opts.Tree, opts.LastJobID
+	share.Description.SharesRoot = opts.Description.SharesRoot
 	return upgrade.ServeFrom(ctx, share, dir, contents)
 }
 

@@ -25,7 +25,7 @@ import (
 type tenancy struct {
 	chip hostnet.Chip
 	// due would be free but for others, by the latest look, which serves until servesUntil.
-	due, servesUntil int64
+	due, inherited, servesUntil int64
 }
 
 // noteFormat names the instances' folder too, so that a note counts for nothing in a copy, as after a move to another disk.
@@ -84,11 +84,14 @@ func (t *tenancy) Usurped(free int64) int64 {
 	if began := now(); began >= t.servesUntil {
 		size, _ := t.measure()
 		held, inherited := t.held()
-		t.due = min(t.most(), size) - held + inherited
+		t.due, t.inherited = min(t.most(), size)-held+inherited, inherited
 		t.servesUntil = now() + min(rest*(now()-began), int64(time.Second))
 	}
 	return max(0, t.due-free)
 }
+
+// Inherited is part of replica.Room.
+func (t *tenancy) Inherited() int64 { return t.inherited }
 
 func (t *tenancy) folder() string { return filepath.Dir(t.chip.Dir(0)) + "/" }
 

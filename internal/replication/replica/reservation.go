@@ -273,7 +273,7 @@ func (v *saver) isPressed() bool {
 func (v *saver) isWronged() bool {
 	r := &v.room
 	otherwise := v.burden == overweight || r.famine.uncut || r.famine.cramped
-	return v.wronged || !otherwise && r.cramps(v.entered) && r.crampIsUsurped()
+	return v.wronged || !otherwise && r.cramps(v.entered) && r.crampIsForeign()
 }
 
 // overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint can cut it.

@@ -27,6 +27,8 @@ type Room interface {
 	// Usurped is how much other programs, and seats from other hosts, have taken of the most room that the chip has had, if so much is free. That is the
 	// figure by which room was refused: they may have given it back since.
 	Usurped(free int64) int64
+	// Inherited is how much of the last such figure may be of seats that a change of hosts has brought, the asking one too.
+	Inherited() int64
 	// Lacked reports whether a write failed for want of room.
 	Lacked(err error) bool
 }
@@ -247,6 +249,12 @@ func (r *room) cramps(log int64) bool { return r.isLong(log) && r.forLogs() < r.
 
 // crampIsUsurped reports that the logs would have their room, but for other programs.
 func (r *room) crampIsUsurped() bool { return r.forLogs()+r.usurped() >= r.n.cfg.LogSpace }
+
+// crampIsForeign is that without the inherited seats. A leader's may be all of those, and would then excuse its own guests for ever.
+func (r *room) crampIsForeign() bool {
+	usurped := r.usurped()
+	return r.forLogs()+usurped-r.host.Inherited() >= r.n.cfg.LogSpace
+}
 
 // exhausted reports that long logs may not grow at all.
 func (r *room) exhausted() bool { return r.free < r.n.cfg.LogSpace/8 }

@@ -121,6 +121,7 @@ type freeRoom int64
 
 func (r freeRoom) Free() int64          { return int64(r) }
 func (freeRoom) Claim(int, Claim) Claim { return Claim{} }
+func (freeRoom) Inherited() int64       { return 0 }
 func (freeRoom) Usurped(int64) int64    { return 0 }
 func (freeRoom) Lacked(error) bool      { return false }
 
@@ -128,6 +129,11 @@ func (freeRoom) Lacked(error) bool      { return false }
 type usurpedRoom struct{ freeRoom }
 
 func (usurpedRoom) Usurped(int64) int64 { return 1 << 30 }
+
+// inheritedRoom would have that but for seats that have moved here.
+type inheritedRoom struct{ usurpedRoom }
+
+func (inheritedRoom) Inherited() int64 { return 1 << 30 }
 
 // refusedSaver has found no room for a checkpoint for so long that it is hopeless.
 func refusedSaver(t *testing.T, disk Room, entered, unsaved int64) (*saver, *progress) {
@@ -168,6 +174,7 @@ func TestOthersAreBlamedForTheRoomOfALog(t *testing.T) {
 	}{
 		{disk: usurpedRoom{20 * mib}, entered: 9 * mib},
 		{disk: freeRoom(20 * mib), entered: 9 * mib, kills: true},
+		{disk: inheritedRoom{usurpedRoom{20 * mib}}, entered: 9 * mib, kills: true},
 		{disk: usurpedRoom{20 * mib}, entered: 1000 * mib, kills: true},
 		{disk: usurpedRoom{20 * mib}, entered: 9 * mib, burden: overweight, kills: true},
 		{disk: usurpedRoom{20 * mib}, entered: 9 * mib, famine: famine{uncut: true}, kills: true},

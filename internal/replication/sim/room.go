@@ -56,3 +56,4 @@ func (r *room) Lacked(err error) bool { return errors.Is(err, syscall.ENOSPC) }
 
 // Usurped takes what is occupied to have been so before the chip began.
 func (r *room) Usurped(int64) int64 { return 0 }
+func (r *room) Inherited() int64    { return 0 }
