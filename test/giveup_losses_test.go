@@ -143,8 +143,8 @@ func TestAGiveUpLeavesOutNoSurvivorsStore(t *testing.T) {
 func TestAChipThatHasRunSinceItsSalvageIsNotGivenUp(t *testing.T) {
 	t.Parallel()
 	c, into := (&cluster{t: t, flags: []string{"--image", smallImage(t)}}).found(3, equalCores(3)), t.TempDir()
+	c.stop(1) // so that the first host has all logs
 	run(t, on(t, c.hosts[0], "exec", "sh", "-c", "echo kept >/tmp/f"))
-	c.stop(1)
 	c.stop(2)
 	for _, host := range []int{1, 2} {
 		must(0, os.RemoveAll(c.hosts[host].State))(t)

@@ -10,6 +10,6 @@
 
 To refuse `up` while any host has the `GiveUpLock` was the other option. A host that is cut off would not know, and the lock is also held while the question waits, when starting a host is just what should be done.
 
-**Test.** `TestAChipThatHasRunSinceItsSalvageIsNotGivenUp`.
+**Test.** `TestAChipThatHasRunSinceItsSalvageIsNotGivenUp`. Its first version failed once by chance: it wrote its file with all three hosts up, and the one disk that it kept lacked the last entries, as `give-up` warns. It now writes with another host down.
 
 **Cost.** One more round of calls. On several hosts the check and the end are two rounds, so a `give-up` that is suspended just between them still misses an `up`. A host that does not answer the check is not waited for: a first version refused then, and failed `TestAGiveUpThatIsRunAgainWaitsForTheHostsToFound`.
