@@ -37,7 +37,7 @@ func TestDisksForgetWhatHasEnded(t *testing.T) {
 	onDisk := func() (bytes int64) {
 		paths, _ := rig.FilesIn(chip.State) // they come and go
 		for _, path := range paths {
-			if info, err := os.Stat(chip.State + path); err == nil {
+			if info, err := os.Stat(chip.State + path); err == nil && path != "/rookery.bin" { // the copy of the program
 				bytes += info.Size()
 			}
 		}
@@ -48,7 +48,7 @@ func TestDisksForgetWhatHasEnded(t *testing.T) {
 		t.Fatal("the process is never saved")
 	}
 	job.cmd.Process.Signal(syscall.SIGINT)
-	if !eventually(func() bool { return onDisk() < size }) {
-		t.Errorf("the disks keep %d MiB", onDisk()>>20)
+	if !eventually(func() bool { return onDisk() < size/64 }) {
+		t.Errorf("the disks keep %d KiB", onDisk()>>10)
 	}
 }
