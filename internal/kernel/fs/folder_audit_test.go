@@ -26,7 +26,7 @@ func (c *liveChip) auditGateway() {
 	c.unsynced = map[node.Name]hostFile{}
 	for name, file := range g.files.Unordered() {
 		// A listing replaces the inode of a file that has got two, and that is no eviction.
-		if known := g.inodes.Look(file.key()); known != nil && known.name == name && len(file.names) > 0 && isUnsynced(file.lastChange) {
+		if known := g.inodes.Look(file.key()); (known == nil || known.name == name) && !file.released && len(file.names) > 0 && isUnsynced(file.lastChange) {
 			c.unsynced[name] = hostFile{names: slices.Clone(file.names), seen: file.seen, lastChange: file.lastChange}
 		}
 		for _, at := range file.names {
